@@ -35,7 +35,7 @@ const (
 
 // ServeHTTP serves the paths under api.PathPrefix, and checks the rights of the authenticated caller.
 func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	s.mux.ServeHTTP(writer, request)
+	s.mux.ServeHTTP(writer, s.attachAuditLog(request))
 }
 
 // getRoutes returns the handlers by pattern. A route with a {topic} needs the admin right on that topic;
@@ -100,15 +100,17 @@ func (h jsonHandler[Body, Response]) ServeHTTP(writer http.ResponseWriter, reque
 	var encoded bytes.Buffer
 	var body Body
 	err := cmp.Or(checkRight(request), checkQuery(request))
+	var versioned *http.Request
 	if err == nil {
-		request, err = attachVersion(writer, request)
+		versioned, err = attachVersion(writer, request)
 	}
 	if err == nil {
 		err = decodeBody(writer, request, &body)
 	}
 	if err == nil {
-		response, err = h(request, &body)
+		response, err = h(versioned, &body)
 	}
+	auditRequest(request, &body, err)
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"pacelog/internal/api"
+	"pacelog/internal/audit"
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
@@ -45,6 +46,7 @@ type Service struct {
 	offsets     OffsetSource
 	mux         *http.ServeMux
 	activeCalls chan struct{}
+	auditLog    *audit.Log
 
 	storageWarnings atomic.Pointer[[]string]
 }

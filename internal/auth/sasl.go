@@ -29,6 +29,16 @@ type Conversation struct {
 	scram         *scram.ServerConversation // nil for PLAIN
 	exchange      scramExchange
 	candidate     *Principal // granted once the client has proved the password
+	claimedName   string
+}
+
+// GetUserName returns the name that the client has claimed if that user exists, and otherwise "". Any other name may
+// be a password that was typed in the wrong field.
+func (c *Conversation) GetUserName() string {
+	if c.authenticator.getCatalog().GetCredentialVersion(c.claimedName) == "" {
+		return ""
+	}
+	return c.claimedName
 }
 
 // StartSASL begins a login with one of Mechanisms.
@@ -56,6 +66,7 @@ func (a *Authenticator) StartSASL(mechanism string) (*Conversation, error) {
 }
 
 func (c *Conversation) findCredentials(name, mechanism string) (scram.StoredCredentials, error) {
+	c.claimedName = name
 	getCredential := func(user *controller.User) controller.Credential {
 		if mechanism == scramSHA512 {
 			return user.SHA512
@@ -86,6 +97,7 @@ func (c *Conversation) Step(ctx context.Context, message []byte) (reply []byte, 
 		if len(fields) != 3 || !isOwnIdentity(fields[0], fields[1]) {
 			return nil, nil, ErrBadCredentials
 		}
+		c.claimedName = fields[1]
 		principal, err = c.authenticator.CheckPassword(ctx, fields[1], fields[2])
 		return nil, principal, err
 	}

@@ -59,6 +59,7 @@ SIGTERM transfers leadership to other nodes, then exits with code 0.`,
 	flags.StringSliceVar(&notifiedLibraries, "failure-notices", []string{"librdkafka", "java"},
 		"client `libraries` that are told when another node has gone silent: librdkafka, java, franz-go or none")
 	flags.StringVar(&config.TLSDirectory, "tls-dir", "", "`directory` with ca.crt, tls.crt and tls.key; turns on TLS and authentication")
+	flags.StringVar(&config.AuditLogPath, "audit-log", "", "`file` for the audit log as JSON Lines, rotated at 64 MiB with 4 older files (default: the node's log)")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "permit addresses beyond loopback without TLS and authentication")
 	flags.Var(&memoryLimit, "memory-limit", "memory budget of the process, which scales its caches and queues (default: 3/4 of the cgroup's limit, or 1/4 of the machine's memory, at most 4GiB)")
 	flags.Lookup("memory-limit").DefValue = ""

@@ -47,5 +47,7 @@ func recheckRight(principal *auth.Principal, right auth.Right, topic string) *ap
 }
 
 func newUnconfirmedDenial(denial *apiError) *apiError {
-	return newError(errUnavailable, "%s, unless this node has missed a change: no metadata leader has confirmed its users and rights", denial.message)
+	failure := newError(errUnavailable, "%s, unless this node has missed a change: no metadata leader has confirmed its users and rights", denial.message)
+	failure.isUnconfirmedDenial = true
+	return failure
 }

@@ -85,6 +85,8 @@ type apiError struct {
 	message string
 	// isOutcomeUnknown is set if an append may have been written.
 	isOutcomeUnknown bool
+	// isUnconfirmedDenial is set if a login or a right was refused retriably.
+	isUnconfirmedDenial bool
 	// dependsOnCatalog is set if newer settings or another group count of the topic may admit the append.
 	dependsOnCatalog bool
 	invalidRecords   *batch.InvalidRecordsError // may be nil

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"net/netip"
@@ -27,9 +28,8 @@ func (s *Server) guardRequests(router http.Handler) http.HandlerFunc {
 		// A node at its limit is neither dead nor unresponsive.
 		if isExcess && r.URL.Path != "/healthz" && r.URL.Path != "/metrics" {
 			s.writeError(w, r, newError(errConnectionLimit, "this node has reached its limit of %d HTTP connections", s.config.Limits.MaxConnections))
-		} else if failure := s.checkHost(r); failure != nil {
-			s.writeError(w, r, failure)
-		} else if failure := checkOrigin(r); failure != nil {
+		} else if failure := cmp.Or(s.checkHost(r), checkOrigin(r)); failure != nil {
+			s.auditFailure(r, nil, failure)
 			s.writeError(w, r, failure)
 		} else if r.Method != http.MethodGet && strings.HasPrefix(r.URL.Path, api.PathPrefix) && isClosedByClient(r) {
 			s.writeError(w, r, newClosedByClientError())

@@ -21,6 +21,7 @@ import (
 
 	"pacelog/internal/admin"
 	"pacelog/internal/api"
+	"pacelog/internal/audit"
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
@@ -65,6 +66,7 @@ type Config struct {
 	AllowedHosts []string
 	// Collectors are exported at /metrics in addition to the node's figures.
 	Collectors []prometheus.Collector
+	Audit      *audit.Log // may be nil
 	// Memory is shared with the Kafka front end.
 	Memory *memory.ClientBudgets
 	Limits Limits
@@ -106,7 +108,7 @@ func New(config Config) *Server {
 		IdleTimeout:       config.Limits.IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ConnContext:       attachConnection,
-		ErrorLog:          log.New(errorLogWriter{config.Logger}, "", 0),
+		ErrorLog:          log.New(errorLogWriter{config.Logger, config.Audit}, "", 0),
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxStreamsPerConnection,
 			MaxReadFrameSize:              multiplexedPartBytes,
@@ -119,13 +121,17 @@ func New(config Config) *Server {
 
 // errorLogWriter receives net/http's log. Any client can cause a line, such as for a failed handshake, so
 // only a handler's panic is logged as an error.
-type errorLogWriter struct{ logger *slog.Logger }
+type errorLogWriter struct {
+	logger   *slog.Logger
+	auditLog *audit.Log
+}
 
 func (w errorLogWriter) Write(line []byte) (int, error) {
 	if text := strings.TrimSpace(string(line)); strings.HasPrefix(text, "http: panic") || strings.HasPrefix(text, "http2: panic") {
 		w.logger.Error("an HTTP handler panicked", "detail", text)
 	} else {
 		w.logger.Debug("an HTTP connection failed", "detail", text)
+		auditHandshakeError(w.auditLog, text)
 	}
 	return len(line), nil
 }
@@ -216,6 +222,7 @@ func (s *Server) newRouteHandler(route route) http.HandlerFunc {
 			failure = route.handler(w, r, principal)
 		}
 		if failure != nil {
+			s.auditFailure(r, principal, failure)
 			s.writeError(w, r, failure)
 		}
 	}

@@ -35,6 +35,7 @@ func (c *connection) resetIfDenialMayBeOutdated() {
 // denyRequest returns denial, or the retriable errRightsUnconfirmed if the right may have been granted. Only a user
 // without any right is also reset, because the permitted requests of another would fail with each reset.
 func (c *connection) denyRequest(denial error) error {
+	c.auditDenial(denial)
 	if !c.server.node.MayHaveMissedChanges() {
 		return denial
 	}
@@ -44,19 +45,28 @@ func (c *connection) denyRequest(denial error) error {
 	return errRightsUnconfirmed
 }
 
-// checkRight is called before a topic is looked up, so that a refusal does not reveal whether it exists.
-func (c *connection) checkRight(right auth.Right, topicName string) error {
-	if c.principal.IsAllowed(right, topicName) {
+var denialErrors = map[controller.ResourceType]*kerr.Error{
+	controller.TopicResource: kerr.TopicAuthorizationFailed, controller.ConsumerGroupResource: kerr.GroupAuthorizationFailed,
+	controller.TransactionalIDResource: kerr.TransactionalIDAuthorizationFailed, controller.ClusterResource: kerr.ClusterAuthorizationFailed,
+}
+
+// checkAccess returns the result of denyRequest unless the user has right on the resource. A listing filters with
+// Principal.HasRight instead, because an omitted entry is no denial.
+func (c *connection) checkAccess(right auth.Right, resourceType controller.ResourceType, name string) error {
+	if c.principal.HasRight(right, resourceType, name) {
 		return nil
 	}
-	return c.denyRequest(refuse(kerr.TopicAuthorizationFailed, fmt.Sprintf("user %q lacks the %s right on this topic", c.principal.Name, right)))
+	denial := refuse(denialErrors[resourceType], fmt.Sprintf("user %q lacks the %s right on this %s", c.principal.Name, right, resourceType))
+	return c.denyRequest(resourceDenial{denial, controller.Resource{Type: resourceType, Name: name}})
+}
+
+// checkRight is called before a topic is looked up, so that a refusal does not reveal whether it exists.
+func (c *connection) checkRight(right auth.Right, topicName string) error {
+	return c.checkAccess(right, controller.TopicResource, topicName)
 }
 
 func (c *connection) checkDescribeRight(topicName string) error {
-	if c.principal.CanDescribe(topicName) {
-		return nil
-	}
-	return c.denyRequest(refuse(kerr.TopicAuthorizationFailed, fmt.Sprintf("user %q has no right on this topic", c.principal.Name)))
+	return c.checkRight(auth.Describe, topicName)
 }
 
 // closeIfRevoked precedes each request, because a revocation can succeed before its watch has closed the connection.

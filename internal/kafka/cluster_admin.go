@@ -3,7 +3,6 @@ package kafka
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -43,10 +42,7 @@ func listClusterAPIs() map[kmsg.Key]api {
 }
 
 func (c *connection) checkClusterRight(right auth.Right) error {
-	if c.principal.IsAllowed(right, "") {
-		return nil
-	}
-	return c.denyRequest(refuse(kerr.ClusterAuthorizationFailed, fmt.Sprintf("user %q lacks the %s right on the cluster", c.principal.Name, right)))
+	return c.checkAccess(right, controller.ClusterResource, "")
 }
 
 // getAuthorizedCatalog returns the confirmed catalog to a user who has right on the cluster.

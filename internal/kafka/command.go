@@ -36,8 +36,9 @@ func (c *call) awaitCommand(command controller.Command) error {
 	deadline, _ := c.ctx.Deadline()
 	result, err := node.Await(c.ctx, func(done func(error)) { c.server.node.Execute(command, time.Until(deadline), done) })
 	if err != nil {
-		return node.ErrOutcomeUnknown
+		result = node.ErrOutcomeUnknown
 	}
+	c.auditCommand(&command, result)
 	return result
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pacelog/internal/audit"
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
@@ -53,6 +54,7 @@ type Config struct {
 	// TrustedProxies may name the client of a connection with the PROXY protocol.
 	TrustedProxies []netip.Prefix
 	Logger         *slog.Logger
+	Audit          *audit.Log            // may be nil
 	Registerer     prometheus.Registerer // nil keeps the metrics unregistered
 	Memory         *memory.ClientBudgets // shared with the HTTP front end
 	Limits         Limits

@@ -113,6 +113,7 @@ func (c *connection) serve() {
 	if errors.Is(err, errBadRequest) {
 		c.reportFailure(closeBadRequest, err)
 	} else if errors.Is(err, errLoginFailed) {
+		c.auditFailedLogin(err)
 		c.reportFailure(closeLoginFailed, err)
 	} else if errors.Is(err, errOutdatedConnection) {
 		c.reportFailure(closeOutdatedVersion, err)

@@ -96,7 +96,9 @@ func encodeWith[Request kmsg.Request](handle func(*call, Request) error) handler
 // respondWith adapts a handler that returns its response.
 func respondWith[Request kmsg.Request, Response kmsg.Response](handle func(*call, Request) Response) handler {
 	return func(c *call, request kmsg.Request) error {
-		c.output.writeMessage(handle(c, request.(Request)), c.version)
+		response := handle(c, request.(Request))
+		c.auditResponse(request, response)
+		c.output.writeMessage(response, c.version)
 		return nil
 	}
 }

@@ -89,7 +89,10 @@ func (c *call) electLeader(catalog *controller.Catalog, group ids.Group, isUncle
 		return errLeaderIsPreferred
 	}
 	_, err := c.server.admin.TransferLeader(c.ctx, group, adminapi.TransferRequest{Target: &assignment[0]})
-	if code, _ := describeClusterError(err); code == kerr.InvalidRequest.Code {
+	code, message := describeClusterError(err)
+	placement := catalog.Groups[group]
+	c.auditChange(formatAuditResource(controller.TopicResource, placement.Topic), map[string]any{"partition": placement.Partition, "leader": assignment[0]}, code, message)
+	if code == kerr.InvalidRequest.Code {
 		return refuse(kerr.PreferredLeaderNotAvailable, err.Error())
 	}
 	return err

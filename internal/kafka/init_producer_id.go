@@ -13,6 +13,7 @@ func (c *call) handleInitProducerID(request *kmsg.InitProducerIDRequest) *kmsg.I
 	if request.TransactionalID != nil {
 		response.ErrorCode = getAppendErrorCode(c.getTransactionsError())
 	} else if !c.principal.IsAllowedAny(auth.Produce) {
+		c.auditDenial(refuse(kerr.ClusterAuthorizationFailed, "the user lacks the produce right on any topic"))
 		c.resetIfDenialMayBeOutdated()
 		response.ErrorCode = kerr.ClusterAuthorizationFailed.Code
 	} else {

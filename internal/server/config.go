@@ -48,6 +48,8 @@ type Config struct {
 	NotifiedLibraries []kafka.ClientLibrary
 	// TLSDirectory holds the node's certificates. It turns on TLS and authentication on every listener.
 	TLSDirectory string
+	// AuditLogPath names the file of the audit log. If it is empty, the events go to the node's log.
+	AuditLogPath string
 	// IsInsecure permits listeners beyond loopback without TLS and authentication.
 	IsInsecure bool
 	// MemoryLimitBytes is the budget of the whole process; 0 means memory.DetectDefaultLimit.

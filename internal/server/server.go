@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"pacelog/internal/admin"
+	"pacelog/internal/audit"
 	"pacelog/internal/auth"
 	"pacelog/internal/httpapi"
 	"pacelog/internal/kafka"
@@ -38,6 +39,7 @@ type server struct {
 	config       Config
 	dependencies Dependencies
 	certificates *auth.Certificates // nil without TLS
+	auditLog     *audit.Log
 }
 
 // Run serves until ctx is done, then transfers leadership away and returns nil. It sets the process's
@@ -65,6 +67,11 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) error {
 		return err
 	}
 	defer lock.Close()
+	closeAuditLog, err := s.openAuditLog()
+	if err != nil {
+		return err
+	}
+	defer closeAuditLog()
 	configureRuntime(config.MemoryLimitBytes)
 	for {
 		err := s.runNode(ctx)
@@ -196,9 +203,11 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 		kafkaConfig.TLS = s.certificates.GetServerConfig()
 		kafkaConfig.Authenticator, httpConfig.Authenticator = authenticator, authenticator
 	}
+	kafkaConfig.Audit, httpConfig.Audit = s.auditLog, s.auditLog
 	kafkaServer := kafka.NewServer(kafkaConfig)
 	s.acceptDrops(n, kafkaServer)
 	adminService := admin.New(n, kafkaServer)
+	adminService.SetAuditLog(s.auditLog)
 	kafkaServer.SetClusterAdmin(adminService)
 	go watchStorage(ctx, s.config.DataDirectory, logger, adminService.SetStorageWarnings)
 	adminService.PublishKafkaListener(s.config.describeKafkaListener())

@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"net/netip"
+	"strings"
+
+	"pacelog/internal/api"
+	"pacelog/internal/audit"
+	"pacelog/internal/auth"
+	"pacelog/internal/controller"
+)
+
+type auditLogKey struct{}
+
+// SetAuditLog must precede the first request.
+func (s *Service) SetAuditLog(log *audit.Log) { s.auditLog = log }
+
+func (s *Service) attachAuditLog(request *http.Request) *http.Request {
+	return request.WithContext(context.WithValue(request.Context(), auditLogKey{}, s.auditLog))
+}
+
+// isAudited reports whether a route changes the cluster, or exports its users. The transfers of a backup or a restore
+// are left out: they follow an audited request by the thousand.
+func isAudited(request *http.Request) bool {
+	path := strings.TrimPrefix(request.URL.Path, api.PathPrefix)
+	if request.Method == http.MethodGet || request.Method == http.MethodHead {
+		return path == "/backup/catalog"
+	}
+	return request.Pattern != "/" && path != "/nodes/safe-to-stop" && !strings.HasSuffix(request.Pattern, "/verify") &&
+		!strings.HasPrefix(path, "/backup/") && !strings.HasPrefix(path, "/restore/")
+}
+
+// NewAuditEvent describes a request. principal may be nil.
+func NewAuditEvent(request *http.Request, principal *auth.Principal) audit.Event {
+	address, _ := netip.ParseAddrPort(request.RemoteAddr) // net/http sets it from the socket
+	route := request.Pattern[strings.IndexByte(request.Pattern, ' ')+1:]
+	event := audit.Event{Protocol: audit.HTTP, Address: address, Operation: strings.TrimSpace(request.Method + " " + route), Resource: request.URL.Path}
+	if principal != nil {
+		event.Principal = principal.Name
+	}
+	return event
+}
+
+// auditRequest follows the handler of a request whose decoded body is body.
+func auditRequest(request *http.Request, body any, err error) {
+	event := NewAuditEvent(request, auth.GetPrincipal(request.Context()))
+	if event.Outcome = audit.Succeeded; err != nil {
+		switch event.Error = err.Error(); toAPIError(err).Code {
+		case codeForbidden:
+			event.Outcome = audit.Denied
+		case api.CodeOutcomeUnknown:
+			event.Outcome = audit.Unknown
+		default:
+			event.Outcome = audit.Failed
+		}
+	}
+	if event.Outcome != audit.Denied && !isAudited(request) {
+		return
+	}
+	switch decoded := body.(type) {
+	case *api.Empty, *api.Binary:
+		event.Detail = request.URL.RawQuery
+	case *api.PutUsersRequest:
+		event.Detail = audit.FormatDetail((&controller.Command{PutUsers: decoded}).GetRedacted())
+	case *controller.RestoreStep:
+		event.Detail = audit.FormatDetail((&controller.Command{Restore: decoded}).GetRedacted())
+	default:
+		event.Detail = audit.FormatDetail(body)
+	}
+	log, _ := request.Context().Value(auditLogKey{}).(*audit.Log)
+	log.Record(event)
+}
