@@ -1,9 +1,12 @@
 // Package fairqueue orders waiting flows so that their groups get equal numbers of bytes, and the flows of a group
 // equal parts of those. It is self-clocked fair queueing: the flow with the lowest virtual finish time goes next, and
 // sets the virtual time. An idle flow has no state.
+//
+// When clients time out before a round ends, fair shares alone would serve an arbitrary subset of them each time. The
+// retries of a group therefore pool their shares, and take those turns in the order of their first attempts.
 package fairqueue
 
-import "container/heap"
+import "time"
 
 const (
 	// creditBytes is how much of its unused service a group keeps, for items that pass the queue.
@@ -13,32 +16,38 @@ const (
 )
 
 // Group is the flows that share one part of the service. The zero value is ready to use.
-type Group struct {
-	flowCount int
+type Group[T any] struct {
+	flowCount int // includes retries
 	// overtakeTime is the virtual finish time of the last item that passed the queue, if that was in busyPeriod.
 	overtakeTime int64
 	busyPeriod   uint64
+
+	retries Heap[*Flow[T]] // by the time of the first attempt
+	// retryTurn is in the queue while there are retries. Its Value is the oldest. Each is charged after its service, so
+	// that it needs no progress of its own: the next turn comes at nextRetryTime.
+	retryTurn     Item[*Flow[T]]
+	nextRetryTime int64
 }
 
 // Flow is one sender in one group. The queue knows only the size of its next item.
 type Flow[T any] struct {
 	Value T
-	Group *Group
+	Group *Group[T]
 
-	position   int // in the heap, from 1; 0 while the flow is not queued
-	finishTime int64
+	turn Item[*Flow[T]] // in Group.retries if isRetry, and otherwise in Queue.turns
+	size int
 	// remainingTime is the virtual time that the item still had to wait when it was removed, or 0.
-	remainingTime int64
-	wasServed     bool
+	remainingTime      int64
+	wasServed, isRetry bool
 }
 
-// IsQueued reports whether f is between Push and Serve or Remove.
-func (f *Flow[T]) IsQueued() bool { return f.position > 0 }
+// IsQueued reports whether f is between a push and Serve or Remove.
+func (f *Flow[T]) IsQueued() bool { return f.turn.IsInHeap() }
 
 // Queue holds the waiting flows. The zero value is ready to use.
 type Queue[T any] struct {
-	flows       flowHeap[T]
-	virtualTime int64 // bytes that a group would have received if it had always waited
+	turns       Heap[*Flow[T]] // by virtual finish time
+	virtualTime int64          // bytes that a group would have received if it had always waited
 	groupCount  int
 	busyPeriod  uint64 // increases whenever the empty queue gets a flow
 	phase       uint16
@@ -49,15 +58,15 @@ func (q *Queue[T]) GetGroupCount() int { return q.groupCount }
 
 // GetFirst returns the flow whose turn it is, or nil.
 func (q *Queue[T]) GetFirst() *Flow[T] {
-	if len(q.flows) == 0 {
-		return nil
+	if first := q.turns.GetFirst(); first != nil {
+		return first.Value
 	}
-	return q.flows[0]
+	return nil
 }
 
-func (g *Group) getCost(size int) int64 { return int64(size) * int64(g.flowCount+1) }
+func (g *Group[T]) getCost(size int) int64 { return int64(size) * int64(g.flowCount+1) }
 
-func (q *Queue[T]) getOvertakeStart(group *Group) int64 {
+func (q *Queue[T]) getOvertakeStart(group *Group[T]) int64 {
 	if group.busyPeriod != q.busyPeriod {
 		return q.virtualTime - creditBytes
 	}
@@ -65,78 +74,85 @@ func (q *Queue[T]) getOvertakeStart(group *Group) int64 {
 }
 
 // CanOvertake reports whether an item of a new flow would finish before every queued one, given its group's credit.
-func (q *Queue[T]) CanOvertake(group *Group, size int) bool {
-	return len(q.flows) == 0 || q.getOvertakeStart(group)+group.getCost(size) <= q.flows[0].finishTime
+func (q *Queue[T]) CanOvertake(group *Group[T], size int) bool {
+	first := q.turns.GetFirst()
+	return first == nil || q.getOvertakeStart(group)+group.getCost(size) <= first.key
 }
 
 // RecordOvertaking charges an item that was served without being queued, so that such items starve no flow.
-func (q *Queue[T]) RecordOvertaking(group *Group, size int) {
-	if len(q.flows) > 0 {
+func (q *Queue[T]) RecordOvertaking(group *Group[T], size int) {
+	if q.groupCount > 0 {
 		group.overtakeTime, group.busyPeriod = q.getOvertakeStart(group)+int64(size), q.busyPeriod
 	}
 }
 
 // Push queues a flow whose next item has size bytes. After Remove, the item keeps the progress that it had made.
 func (q *Queue[T]) Push(flow *Flow[T], size int) {
-	if len(q.flows) == 0 {
-		q.virtualTime = 0
-		q.busyPeriod++
-	}
 	cost := flow.Group.getCost(size)
 	switch {
 	case flow.remainingTime > 0:
 		cost = min(cost, flow.remainingTime)
-	case !flow.wasServed:
-		// Equal items that arrive together would also finish together, and nothing could be served between them.
+	case !flow.wasServed && flow.Group.flowCount == 0:
+		// Equal items that arrive together would also finish together, and nothing could be served between them. Within
+		// a group, the rising flowCount spreads them in the order of their arrival.
 		q.phase += goldenRatio
 		cost = 1 + cost*int64(q.phase)>>16
 	}
-	flow.finishTime, flow.remainingTime = q.virtualTime+cost, 0
+	q.addFlow(flow, size, false)
+	q.turns.SetKey(&flow.turn, q.virtualTime+cost)
+}
+
+// PushRetry queues a flow whose next item of size bytes has waited in vain, from firstAttemptTime.
+func (q *Queue[T]) PushRetry(flow *Flow[T], size int, firstAttemptTime time.Duration) {
+	q.addFlow(flow, size, true)
+	flow.Group.retries.SetKey(&flow.turn, int64(firstAttemptTime))
+	q.updateRetryTurn(flow.Group)
+}
+
+func (q *Queue[T]) addFlow(flow *Flow[T], size int, isRetry bool) {
+	if q.groupCount == 0 {
+		q.busyPeriod++
+	}
 	if flow.Group.flowCount == 0 {
 		q.groupCount++
 	}
 	flow.Group.flowCount++
-	heap.Push(&q.flows, flow)
+	flow.turn.Value, flow.size, flow.remainingTime, flow.isRetry = flow, size, 0, isRetry
+}
+
+func (q *Queue[T]) updateRetryTurn(group *Group[T]) {
+	oldest := group.retries.GetFirst()
+	if oldest == nil {
+		q.turns.Remove(&group.retryTurn)
+		group.retryTurn.Value = nil
+		return
+	}
+	if group.retryTurn.Value = oldest.Value; !group.retryTurn.IsInHeap() {
+		q.turns.SetKey(&group.retryTurn, max(group.nextRetryTime, q.virtualTime+1))
+	}
 }
 
 // Serve removes the first flow, whose item has been served.
 func (q *Queue[T]) Serve(flow *Flow[T]) {
-	q.virtualTime = max(q.virtualTime, flow.finishTime)
+	q.virtualTime = max(q.virtualTime, q.turns.GetFirst().key)
+	if group := flow.Group; flow.isRetry {
+		group.nextRetryTime = q.virtualTime + int64(flow.size)*int64(group.flowCount)/int64(group.retries.GetLength())
+		q.turns.Remove(&group.retryTurn)
+	}
 	q.Remove(flow)
 	flow.remainingTime, flow.wasServed = 0, true
 }
 
 // Remove takes a queued flow out without serving it.
 func (q *Queue[T]) Remove(flow *Flow[T]) {
-	heap.Remove(&q.flows, flow.position-1)
-	flow.remainingTime = max(1, flow.finishTime-q.virtualTime)
-	flow.Group.flowCount--
-	if flow.Group.flowCount == 0 {
+	if flow.isRetry {
+		flow.Group.retries.Remove(&flow.turn)
+		q.updateRetryTurn(flow.Group)
+	} else {
+		q.turns.Remove(&flow.turn)
+		flow.remainingTime = max(1, flow.turn.key-q.virtualTime)
+	}
+	if flow.Group.flowCount--; flow.Group.flowCount == 0 {
 		q.groupCount--
 	}
-}
-
-type flowHeap[T any] []*Flow[T]
-
-func (h flowHeap[T]) Len() int { return len(h) }
-
-func (h flowHeap[T]) Less(i, j int) bool { return h[i].finishTime < h[j].finishTime }
-
-func (h flowHeap[T]) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].position, h[j].position = i+1, j+1
-}
-
-func (h *flowHeap[T]) Push(value any) {
-	flow := value.(*Flow[T])
-	*h = append(*h, flow)
-	flow.position = len(*h)
-}
-
-func (h *flowHeap[T]) Pop() any {
-	last := len(*h) - 1
-	flow := (*h)[last]
-	(*h)[last] = nil
-	*h, flow.position = (*h)[:last], 0
-	return flow
 }

@@ -9,7 +9,7 @@ import (
 // sender always has another item of size bytes.
 type sender struct{ size, servedBytes int }
 
-func addSenders(q *Queue[*sender], group *Group, count, size int) (flows []*Flow[*sender]) {
+func addSenders(q *Queue[*sender], group *Group[*sender], count, size int) (flows []*Flow[*sender]) {
 	for range count {
 		flow := &Flow[*sender]{Value: &sender{size: size}, Group: group}
 		q.Push(flow, size)
@@ -35,8 +35,8 @@ func countBytesBefore(q *Queue[*sender], flow *Flow[*sender]) (byteCount int) {
 
 func TestGroupsAndThenTheirFlowsGetEqualBytes(t *testing.T) {
 	var q Queue[*sender]
-	var mixed Group
-	lone, crowd := addSenders(&q, &Group{}, 1, 100_000), addSenders(&q, &Group{}, 50, 1000)
+	var mixed Group[*sender]
+	lone, crowd := addSenders(&q, &Group[*sender]{}, 1, 100_000), addSenders(&q, &Group[*sender]{}, 50, 1000)
 	pair := append(addSenders(&q, &mixed, 1, 200), addSenders(&q, &mixed, 1, 50_000)...)
 	for lone[0].Value.servedBytes < 10e6 {
 		serveNext(&q)
@@ -51,9 +51,9 @@ func TestGroupsAndThenTheirFlowsGetEqualBytes(t *testing.T) {
 func TestSmallItemPassesLargeOnesThatArrivedTogether(t *testing.T) {
 	var q Queue[*sender]
 	for range 30 {
-		addSenders(&q, &Group{}, 1, 1<<20)
+		addSenders(&q, &Group[*sender]{}, 1, 1<<20)
 	}
-	var quiet Group
+	var quiet Group[*sender]
 	for range 100 {
 		serveNext(&q)
 		require.True(t, q.CanOvertake(&quiet, 10_000))
@@ -63,8 +63,8 @@ func TestSmallItemPassesLargeOnesThatArrivedTogether(t *testing.T) {
 
 func TestOvertakingStarvesNoFlow(t *testing.T) {
 	var q Queue[*sender]
-	addSenders(&q, &Group{}, 1, 100_000)
-	var group Group
+	addSenders(&q, &Group[*sender]{}, 1, 100_000)
+	var group Group[*sender]
 	for byteCount := 0; q.CanOvertake(&group, 100); byteCount += 100 {
 		require.Less(t, byteCount, creditBytes+100_000)
 		q.RecordOvertaking(&group, 100)
@@ -73,9 +73,9 @@ func TestOvertakingStarvesNoFlow(t *testing.T) {
 
 func TestRemovedFlowKeepsItsProgress(t *testing.T) {
 	var q Queue[*sender]
-	large := addSenders(&q, &Group{}, 1, 100_000)[0]
+	large := addSenders(&q, &Group[*sender]{}, 1, 100_000)[0]
 	serveNext(&q)
-	addSenders(&q, &Group{}, 1, 1000)
+	addSenders(&q, &Group[*sender]{}, 1, 1000)
 	for range 90 {
 		serveNext(&q)
 	}

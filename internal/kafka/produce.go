@@ -281,10 +281,19 @@ func (p *produce) encodeResponse(e *encoder) {
 		rest = rest[partitionCount:]
 	}
 	if version >= 1 {
-		e.writeInt32(0) // throttle time: clients would pause all their partitions
+		e.writeInt32(int32(p.getRetryDelay().Milliseconds())) // the throttle time
 	}
 	hints.writeEndpointsTag(e)
 	e.endResponse()
+}
+
+// getRetryDelay returns how long the client should pause all its partitions on this node. That is 0 unless a batch has
+// expired in the admission queue, behind which they have all waited anyway.
+func (p *produce) getRetryDelay() (delay time.Duration) {
+	for index := range p.partitions {
+		delay = max(delay, p.partitions[index].result.RetryDelay)
+	}
+	return delay
 }
 
 func countSameTopic(partitions []producePartition) int {

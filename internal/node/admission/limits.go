@@ -68,6 +68,9 @@ func (c *Controller) GetSharedBacklog() float64 {
 	return max(own, min(backlogs[len(backlogs)-1], backlogs[len(backlogs)/2]+spread))
 }
 
+// GetDrainRate returns the bytes per second that have recently committed.
+func (c *Controller) GetDrainRate() float64 { return c.window.drain.getRate() }
+
 // GetShare returns the bytes per second that each backlogged group gets.
 func (c *Controller) GetShare() int64 {
 	if !c.Load.IsSaturated() {

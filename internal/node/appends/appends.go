@@ -21,6 +21,8 @@ type Service struct {
 
 	heldBytes         int
 	queue             fairqueue.Queue[*flow]
+	checks            fairqueue.Heap[*flow] // all flows, by the time of their next check
+	retries           retrySchedule
 	queueEmptyTime    time.Duration
 	isWakeupScheduled bool
 	appendMonitor     appendMonitor
@@ -37,7 +39,7 @@ type groupState struct {
 	flowsBySender  map[sender]*flow
 	parked         []*flow // may also list flows that have since been queued or deleted
 	heldBytes      int
-	share          fairqueue.Group
+	share          fairqueue.Group[*flow]
 	throttledUntil time.Duration
 	acknowledged   stats.Traffic
 	// redirectBackoffUntil follows the latest append of a Stream with MarkRedirectBackoff.

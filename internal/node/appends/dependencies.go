@@ -82,6 +82,7 @@ type Admission interface {
 	CheckBounds(g *group.Group) admission.Decision
 	RequestRoom(size int) (hasRoom bool, retryDelay time.Duration)
 	HasOvertakingRoom() bool
+	GetDrainRate() float64
 	IssueTicket(g *group.Group, demand admission.Demand) admission.Ticket
 	ReleaseTicket(g *group.Group, ticket admission.Ticket, latency time.Duration, isCommitted bool)
 }

@@ -32,5 +32,6 @@ func (s *Service) CheckInvariants(groups []*group.Group) error {
 		invariant.CheckTotal("appends.heldBytes", s.heldBytes, heldBytes),
 		invariant.CheckTotal("the fair queue's groupCount", s.queue.GetGroupCount(), queuedGroupCount),
 		invariant.CheckTotal("the length of flowsBySender", senderCount, flowCount),
+		invariant.CheckTotal("the length of appends.checks", s.checks.GetLength(), flowCount),
 	)
 }

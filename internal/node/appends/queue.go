@@ -9,10 +9,6 @@ import (
 )
 
 const (
-	// sweepInterval is how often the held appends of a group are checked for their deadlines.
-	sweepInterval = 100 * time.Millisecond
-	// backloggedDelay is the wait from which a connection's further requests should stay in its socket.
-	backloggedDelay = 500 * time.Millisecond
 	// waitMemory is how long a group counts as throttled, and a connection as backlogged, after a long wait.
 	waitMemory = time.Second
 	// heldBytesFactor times Limits.UncommittedBytes is just above the memory at which the front ends stop reading.
@@ -43,11 +39,13 @@ func (r *Request) getSender() sender {
 // in the node's fair queue, parked because its group cannot take its first append, or awaits that append's comparison.
 type flow struct {
 	turn      fairqueue.Flow[*flow]
+	check     fairqueue.Item[*flow] // in Service.checks
 	group     *group.Group
 	sender    sender
 	stream    *Stream // of the latest append
 	requests  []*Request
-	index     int // in groupState.flows
+	storage   [1]*Request // backs requests in the common case
+	index     int         // in groupState.flows
 	isParked  bool
 	isLoading bool // the last outcome was appendLoading
 }
@@ -68,15 +66,16 @@ func (s *Service) holdAppend(request *Request) *flow {
 	f := state.flowsBySender[request.getSender()]
 	if f == nil {
 		f = &flow{group: request.group, sender: request.getSender(), index: len(state.flows)}
-		f.turn = request.Stream.takeRefusedTurn(request.Group)
-		f.turn.Value, f.turn.Group = f, &state.share
+		f.turn.Value, f.turn.Group, f.check.Value, f.requests = f, &state.share, f, f.storage[:0]
 		if state.flowsBySender == nil {
 			state.flowsBySender = map[sender]*flow{}
 		}
 		state.flowsBySender[f.sender] = f
 		state.flows = append(state.flows, f)
 	}
-	f.requests, f.stream = append(f.requests, request), request.Stream
+	if f.requests, f.stream = append(f.requests, request), request.Stream; len(f.requests) > len(f.storage) {
+		clear(f.storage[:]) // its outdated copy would keep a batch alive
+	}
 	s.heldBytes += request.getCost()
 	state.heldBytes += request.getCost()
 	return f
@@ -89,14 +88,18 @@ func (s *Service) deleteFlow(f *flow) {
 	state.flows[f.index].index = f.index
 	state.flows = slices.Delete(state.flows, last, last+1)
 	delete(state.flowsBySender, f.sender)
+	s.checks.Remove(&f.check)
 }
 
 // placeFlow queues or parks f, by the outcome of its first append.
 func (s *Service) placeFlow(f *flow, outcome attemptOutcome) {
 	f.isLoading = outcome == appendLoading
-	switch isQueued := f.turn.IsQueued(); {
+	s.scheduleCheck(f)
+	switch first, isQueued := f.requests[0], f.turn.IsQueued(); {
+	case outcome == appendQueued && !isQueued && first.firstAttemptTime != 0:
+		s.queue.PushRetry(&f.turn, first.getCost(), first.firstAttemptTime)
 	case outcome == appendQueued && !isQueued:
-		s.queue.Push(&f.turn, f.requests[0].getCost())
+		s.queue.Push(&f.turn, first.getCost())
 	case outcome != appendQueued && isQueued:
 		s.queue.Remove(&f.turn)
 	}
@@ -117,21 +120,42 @@ func (s *Service) advanceFlow(f *flow, hasTurn bool) (outcome attemptOutcome) {
 			s.placeFlow(f, outcome)
 			return outcome
 		}
-		f.requests[0] = nil
-		f.requests = f.requests[1:]
-		s.heldBytes -= cost
-		getState(f.group).heldBytes -= cost
+		s.removeFirstAppend(f, cost)
 		if outcome == appendProposed {
 			s.queue.Serve(&f.turn)
 			hasTurn = false
+		} else if outcome == appendExpired {
+			s.expireFlow(f, request)
 		}
 	}
 	if f.turn.IsQueued() {
 		s.queue.Remove(&f.turn)
-		f.stream.keepRefusedTurn(f.group.ID, f.turn)
 	}
 	s.deleteFlow(f)
 	return outcome
+}
+
+func (s *Service) removeFirstAppend(f *flow, cost int) {
+	f.requests[0] = nil
+	f.requests = f.requests[1:]
+	s.heldBytes -= cost
+	getState(f.group).heldBytes -= cost
+}
+
+// expireFlow refuses expired, which was the first append of f. An idempotent producer's later batches on that connection
+// go with it, because they could only meet a sequence gap. The next append that stays continues its wait.
+func (s *Service) expireFlow(f *flow, expired *Request) {
+	stream, firstAttemptTime := expired.Stream, expired.getFirstAttemptTime()
+	s.refuseExpired(expired)
+	for f.sender.producerID >= 0 && len(f.requests) > 0 && f.requests[0].Stream == stream && !f.requests[0].WaitForAdmission {
+		next := f.requests[0]
+		s.removeFirstAppend(f, next.getCost())
+		s.refuseExpired(next)
+	}
+	if len(f.requests) > 0 && f.turn.IsQueued() {
+		f.requests[0].firstAttemptTime = min(firstAttemptTime, f.requests[0].getFirstAttemptTime())
+		s.queue.Remove(&f.turn)
+	}
 }
 
 func (s *Service) recordWait(f *flow, delay time.Duration) {
@@ -153,8 +177,9 @@ func (s *Service) canAdmitAtOnce(request *Request) bool {
 	return s.queue.CanOvertake(&getState(request.group).share, request.getCost()) && s.Admission.HasOvertakingRoom()
 }
 
-// ServeQueue admits queued appends while the node has room for them.
+// ServeQueue admits queued appends while the node has room for them, and refuses those that have expired.
 func (s *Service) ServeQueue() {
+	s.checkDueFlows()
 	for first := s.queue.GetFirst(); first != nil; first = s.queue.GetFirst() {
 		cost := first.Value.requests[0].getCost()
 		if hasRoom, retryDelay := s.Admission.RequestRoom(cost); !hasRoom {
@@ -178,7 +203,9 @@ func (s *Service) scheduleWakeup(delay time.Duration) {
 func (s *Service) ReleaseHeldAppends(g *group.Group) {
 	state := getState(g)
 	if g.IsClosed || !g.CanPropose() {
-		s.advanceFlows(g, func(*flow) bool { return true })
+		for _, f := range slices.Backward(state.flows) { // deleteFlow moves the last flow
+			s.advanceFlow(f, false)
+		}
 	}
 	parked := state.parked
 	state.parked = nil
@@ -199,24 +226,6 @@ func (s *Service) ReleaseHeldAppends(g *group.Group) {
 	}
 }
 
-// advanceFlows goes backward, because deleteFlow moves the last flow.
-func (s *Service) advanceFlows(g *group.Group, isSelected func(*flow) bool) {
-	for _, f := range slices.Backward(getState(g).flows) {
-		if isSelected(f) {
-			s.advanceFlow(f, false)
-		}
-	}
-}
-
-// sweepHeldAppends refuses those that have waited for as long as they may.
-func (s *Service) sweepHeldAppends(g *group.Group) {
-	s.advanceFlows(g, func(f *flow) bool {
-		delay := s.Now() - f.requests[0].arrivalTime
-		s.recordWait(f, delay)
-		return delay >= f.requests[0].getMaxDelay()
-	})
-}
-
 // getLongestWait returns the age of the group's oldest held append.
 func (s *Service) getLongestWait(g *group.Group) (delay time.Duration) {
 	for _, f := range getState(g).flows {
@@ -226,6 +235,9 @@ func (s *Service) getLongestWait(g *group.Group) (delay time.Duration) {
 }
 
 func (s *Service) HasHeldAppends(g *group.Group) bool { return len(getState(g).flows) > 0 }
+
+// HasParkedAppends reports whether an append waits for a change of the group, and not only for its turn.
+func (s *Service) HasParkedAppends(g *group.Group) bool { return len(getState(g).parked) > 0 }
 
 // IsThrottled reports whether an append of the group has recently missed the latency target in the queue.
 func (s *Service) IsThrottled(g *group.Group) bool { return s.Now() < getState(g).throttledUntil }

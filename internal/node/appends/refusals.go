@@ -148,7 +148,9 @@ func (t *refusalTable) recordLastProposal(request *Request) {
 
 func (t *refusalTable) recordProposal(request *Request) {
 	if t != nil && len(t.entries) > 0 {
-		delete(t.entries, request.getRefusalKey())
+		if delete(t.entries, request.getRefusalKey()); len(t.entries) == 0 {
+			t.entries = nil // a map never shrinks
+		}
 	}
 }
 

@@ -49,6 +49,8 @@ type Request struct {
 	group                   *group.Group
 	draft                   delta.Draft
 	arrivalTime             time.Duration
+	firstAttemptTime        time.Duration // of an earlier append that has expired in the queue, or 0
+	retryDelay              time.Duration
 	proposeTime             time.Duration
 	loadStartTime           time.Duration // of its producer's state
 	ticket                  admission.Ticket
@@ -64,6 +66,8 @@ type Result struct {
 	BaseOffset  int64
 	LogStart    int64
 	IsDuplicate bool // an earlier attempt wrote the batch, at BaseOffset
+	// RetryDelay is how long the client should send nothing to this node, whose backlog then waits in the client.
+	RetryDelay time.Duration
 }
 
 func (r *Request) getCost() int { return len(r.Batch) + overheadBytes }

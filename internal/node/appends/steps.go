@@ -20,6 +20,8 @@ import (
 const (
 	// electionDelay is how long an append waits to learn the next leader, so that its refusal can name it.
 	electionDelay = 600 * time.Millisecond
+	// sweepInterval is how often the proposals of a group are checked for their deadlines.
+	sweepInterval = 100 * time.Millisecond
 	// maxWaiters bounds the appends of a group without an outcome, retries included. Further appends wait.
 	maxWaiters = 1 << 18
 )
@@ -51,6 +53,7 @@ const (
 	appendProposed  attemptOutcome = iota // it is answered when its entry commits or is lost
 	appendDuplicate                       // it is answered with the offset of an earlier attempt
 	appendRefused                         // it is answered with an error, and wrote nothing
+	appendExpired                         // its turn has not come in time; the caller refuses it
 	appendQueued                          // it waits for its turn
 	appendBlocked                         // it waits, as any append to its group would
 	appendLoading                         // it waits for its producer's state
@@ -66,6 +69,7 @@ func (s *Service) StartAppend(request *Request) {
 	request.service, request.group = s, g
 	request.arrivalTime, request.proposeTime = s.Now(), 0
 	request.loadStartTime, request.comparison = 0, nil
+	request.firstAttemptTime, request.retryDelay = request.Stream.takeFirstAttemptTime(request.Group), 0
 	request.isResend = request.getRefusals().recordArrival(request)
 	request.isResendOnAnyConnection = s.forgottenProducers.recordArrival(request)
 	if g == nil {
@@ -97,6 +101,8 @@ func (s *Service) startFlow(request *Request) {
 		s.queue.RecordOvertaking(share, cost)
 	case outcome.isWaiting() && s.mayHold(request):
 		s.placeFlow(s.holdAppend(request), outcome)
+	case outcome == appendQueued, outcome == appendExpired:
+		s.refuseExpired(request)
 	case outcome.isWaiting():
 		request.refuseForLoad(nodeerr.ErrOverloaded)
 	}
@@ -222,6 +228,9 @@ func (r *Request) deferOrRefuse(reason attemptOutcome) attemptOutcome {
 	if r.service.Now()-r.arrivalTime < maxDelay {
 		return reason
 	}
+	if reason == appendQueued {
+		return appendExpired
+	}
 	r.refuseForLoad(err)
 	return appendRefused
 }
@@ -273,14 +282,12 @@ func (r *Request) sendAnswer(outcome replica.Outcome) {
 	}
 	r.Done(Result{
 		Err: outcome.Err, BaseOffset: outcome.BaseOffset, LogStart: state.LogStart, IsDuplicate: outcome.IsDuplicate,
+		RetryDelay: r.retryDelay,
 	})
 }
 
-// ExpireAppends ends the group's held appends and proposals that have waited too long.
+// ExpireAppends ends the group's proposals that have waited too long.
 func (s *Service) ExpireAppends(g *group.Group) {
-	if s.HasHeldAppends(g) && s.IsDue(sweepInterval, uint64(g.ID)) {
-		s.sweepHeldAppends(g)
-	}
 	if g.GetWaiterCount() > 0 && s.IsDue(sweepInterval, uint64(g.ID)) {
 		g.ExpireWaiters(s.Now())
 		// A leader that is cut off will not learn the outcome, and its clients must look elsewhere.

@@ -1,10 +1,10 @@
 package appends
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
-	"pacelog/internal/fairqueue"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 )
@@ -12,12 +12,13 @@ import (
 // Stream is the node's state for one client connection. The front end allocates it.
 type Stream struct {
 	refusals refusalTable
-	// refusedTurns lets the retry of a refused append continue its wait. It has at most MaxRefusalCount entries.
-	refusedTurns       map[ids.Group]fairqueue.Flow[*flow]
-	pendingBytes       int // of its appends without an outcome
-	isBacklogged       atomic.Bool
-	backloggedUntil    time.Duration
-	hasRedirectBackoff atomic.Bool
+	// firstAttemptTimes lets the retry of an expired append keep its age. It has at most MaxRefusalCount entries.
+	firstAttemptTimes    map[ids.Group]time.Duration
+	pauseStart, pauseEnd time.Duration // see retrySchedule
+	pendingBytes         int           // of its appends without an outcome
+	isBacklogged         atomic.Bool
+	backloggedUntil      time.Duration
+	hasRedirectBackoff   atomic.Bool
 }
 
 // recentProducerPeriod is how long a producer counts as active after an append.
@@ -62,21 +63,24 @@ func (s *Stream) expireBacklog(now time.Duration, isQueueEmpty bool) {
 	}
 }
 
-func (s *Stream) keepRefusedTurn(group ids.Group, turn fairqueue.Flow[*flow]) {
+func (s *Stream) keepFirstAttemptTime(id ids.Group, attemptTime time.Duration) {
 	if s == nil {
 		return
 	}
-	if s.refusedTurns == nil || len(s.refusedTurns) >= MaxRefusalCount {
-		s.refusedTurns = map[ids.Group]fairqueue.Flow[*flow]{}
+	if s.firstAttemptTimes == nil || len(s.firstAttemptTimes) >= MaxRefusalCount {
+		s.firstAttemptTimes = map[ids.Group]time.Duration{}
 	}
-	turn.Value, turn.Group = nil, nil // a connection may outlive the replica
-	s.refusedTurns[group] = turn
+	s.firstAttemptTimes[id] = min(attemptTime, cmp.Or(s.firstAttemptTimes[id], attemptTime))
 }
 
-func (s *Stream) takeRefusedTurn(group ids.Group) (turn fairqueue.Flow[*flow]) {
-	if s != nil {
-		turn = s.refusedTurns[group]
-		delete(s.refusedTurns, group)
+// takeFirstAttemptTime returns 0 unless the connection's previous append to the group has expired.
+func (s *Stream) takeFirstAttemptTime(id ids.Group) time.Duration {
+	if s == nil || s.firstAttemptTimes == nil {
+		return 0
 	}
-	return turn
+	attemptTime := s.firstAttemptTimes[id]
+	if delete(s.firstAttemptTimes, id); len(s.firstAttemptTimes) == 0 {
+		s.firstAttemptTimes = nil // a map never shrinks
+	}
+	return attemptTime
 }

@@ -184,7 +184,7 @@ type Admission interface {
 // Appends is implemented by appends.Service.
 type Appends interface {
 	ExpireAppends(g *group.Group)
-	HasHeldAppends(g *group.Group) bool
+	HasParkedAppends(g *group.Group) bool
 	ReleaseHeldAppends(g *group.Group)
 }
 

@@ -46,7 +46,7 @@ func (d *Driver) TickGroups() {
 		d.Reads.DropFinishedReads(g)
 		d.Flusher.TickDiskless(g)
 		d.Flusher.TickFlush(g)
-		if (g.GetRole() == raft.Leader) != (g.LedTerm != 0) || d.Appends.HasHeldAppends(g) {
+		if (g.GetRole() == raft.Leader) != (g.LedTerm != 0) || d.Appends.HasParkedAppends(g) {
 			g.RequestFlush()
 		}
 	}

@@ -1,0 +1,77 @@
+package appends
+
+import (
+	"cmp"
+	"time"
+
+	"pacelog/internal/node/nodeerr"
+)
+
+const (
+	// backloggedDelay is the wait from which a connection's further requests should stay in its socket. It is also the
+	// longest time between two checks of a flow.
+	backloggedDelay = 500 * time.Millisecond
+	// overdueCheckInterval applies to an append that may outlast its getMaxDelay, because it waits for a read.
+	overdueCheckInterval = 100 * time.Millisecond
+	// maxRetryDelay bounds Result.RetryDelay. A paused franz-go sends no other request to the node either, and no client
+	// notices a leader change meanwhile.
+	maxRetryDelay = 5 * time.Second
+)
+
+// scheduleCheck follows each change of the first append of f.
+func (s *Service) scheduleCheck(f *flow) {
+	delay := f.requests[0].arrivalTime + f.requests[0].getMaxDelay() - s.Now()
+	if delay <= 0 {
+		delay = overdueCheckInterval
+	}
+	s.checks.SetKey(&f.check, int64(s.Now()+min(delay, backloggedDelay)))
+}
+
+// checkDueFlows refuses the appends that have waited for as long as they may, and visits no flow before it is due.
+func (s *Service) checkDueFlows() {
+	for first := s.checks.GetFirst(); first != nil && first.GetKey() <= int64(s.Now()); first = s.checks.GetFirst() {
+		f := first.Value
+		if delay := s.Now() - f.requests[0].arrivalTime; delay >= f.requests[0].getMaxDelay() {
+			s.advanceFlow(f, false)
+		} else {
+			s.recordWait(f, delay)
+			s.scheduleCheck(f)
+		}
+	}
+}
+
+// refuseExpired answers an append whose turn has not come in time. Its retry keeps its age, and is told when to return.
+func (s *Service) refuseExpired(request *Request) {
+	request.Stream.keepFirstAttemptTime(request.Group, request.getFirstAttemptTime())
+	request.retryDelay = s.retries.addRetry(request, s.Now(), s.Admission.GetDrainRate(), s.GetQueueDelay())
+	request.refuseForLoad(nodeerr.ErrOverloaded)
+}
+
+func (r *Request) getFirstAttemptTime() time.Duration {
+	return cmp.Or(r.firstAttemptTime, r.arrivalTime)
+}
+
+// retrySchedule lets the backlog wait in the clients. It spreads their retries so that these return at the rate at which
+// the node commits. Clients return with at least the refused bytes, so their pauses do not leave the node idle.
+type retrySchedule struct {
+	// endTime is when the node will have had the time for all retries so far.
+	endTime time.Duration
+}
+
+// addRetry returns how long the client of request should pause. drainRate is in bytes per second. queueDelay, the age of
+// the overload, limits the pause, so that a short stall is not taken for a low capacity.
+func (s *retrySchedule) addRetry(request *Request, now time.Duration, drainRate float64, queueDelay time.Duration) time.Duration {
+	maxDelay := min(queueDelay/2, maxRetryDelay)
+	delay := min(max(s.endTime-now, 0), maxDelay)
+	serviceSeconds := min(float64(request.getCost())/max(drainRate, 1), maxDelay.Seconds())
+	s.endTime = now + delay + time.Duration(serviceSeconds*float64(time.Second))
+	stream := request.Stream
+	if stream == nil {
+		return delay
+	}
+	// All appends that were in flight share one pause, or a connection would wait for its own bytes.
+	if request.arrivalTime > stream.pauseStart {
+		stream.pauseStart, stream.pauseEnd = now, now+delay
+	}
+	return max(0, stream.pauseEnd-now)
+}
