@@ -25,7 +25,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [oldest-peer-version](oldest-peer-version.md): Peers need cluster version 4; older clusters upgrade with all nodes stopped.
 - [tagged-fields](tagged-fields.md): Version 5 replaces sentinel values by tagged fields.
 - [command-versions](command-versions.md): Commands carry a version instead of waiting for a TCP close.
-- [placement](placement.md): A ring bounds each node's peers, and one-way moves even out bytes.
+- [placement](placement.md): A ring bounds each node's peers, disk sizes set the shares, and one-way moves even out bytes.
 - [node-split](node-split.md): The node is split into components with narrow dependencies.
 
 ## Storage
@@ -102,6 +102,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [flaky-tests](flaky-tests.md): The causes of rare test failures.
 - [test-tooling](test-tooling.md): The test tooling is its own module.
 - [ci-time](ci-time.md): Where the time of CI went, and how its steps run in parallel.
+- [generated-scenarios](generated-scenarios.md): Seeded catch-ups, judged by their roofline.
 - [lab](lab.md): The open-loop load generator, and limited disks and links.
 - [load-generator](load-generator.md): The load generator as the bottleneck.
 - [baseline](baseline.md): The first version that ran the main job.

@@ -103,11 +103,44 @@ One run with 12 real processes (`bench/scenarios/placement.yaml`, rounds of 1 s)
 traffic from 1.12 to 1.06 times the mean, and its stored bytes from 1.06 to 1.03.
 Replica counts stayed constant for the remaining 35 s, and no leader changed.
 
+## Unequal disks
+
+With a 400 MiB and a 2,400 MiB disk in each of three racks, equal counts filled the small disks, and 49% of the appends failed at 29% of the capacity.
+
+| Option | Verdict |
+|---|---|
+| Equal counts until a disk is nearly full, then moves | Not built. It keeps the traffic even for longer, but moves data at the worst time, and loses the race against a fast load |
+| Shares by free space | Not built. Free space follows placement, so the two would oscillate |
+| An operator's weight per node | Not built. It is one more thing to forget |
+| **Shares by the size of the file system** | The same cluster placed 17 and 103 groups per node, and no append failed until the test ended at 51% (one run) |
+
+Each node registers the size in the catalog, so a new metadata leader plans the same. Weights are rounded to 1/64 of the largest disk: exact ones would let a difference
+of a few blocks decide every tie that now spreads a leader's groups over its peers. A move is allowed if (target count + 1) / weight is below source count / weight,
+which is the previous rule at equal weights, and lowers a convex sum, so balancing ends.
+
+The cost: traffic follows the replicas, so a server with six times the disk gets six times the writes. The rack rule still comes first, so a rack of small disks fills first.
+
+## The rate of moves
+
+Planning runs once a second and allowed four moves per receiver, however small: 3.5 moves/s at 3 kB/s.
+
+| Option | Verdict |
+|---|---|
+| Plan again as soon as a move ends | Not built. A step visits every group, which is too much at 20,000 |
+| A window that doubles while moves finish | Not built. The planner would need state, and the first large groups would all start at once |
+| Sizes in the leaders' announcements | Not built. Every node would receive every change |
+| **Sizes from a round of calls, every 5 s while moves are planned** | 98 moves/s per receiver for 2,000 nearly empty groups, at a p99 of 10 ms (one run) |
+
+An unmeasured group counts as a large one, so the first step starts four moves as before.
+
+A receiver that fills or fails before it votes is replaced: by the old voter if that may stay, otherwise like a repair. A receiver that is only restarting
+also counts as failed, and loses its partial copies. That wastes at most its moves in progress.
+
 ## Known limits
 
 - A new metadata leader measures for 10 minutes first, and does not know which groups moved recently.
 - One group without a leader, or with a replica that is not in step, suspends all moves by bytes.
-- Repairs and new topics choose servers by count; moves by bytes correct that afterwards.
+- Repairs and new topics choose servers by weighted count; moves by bytes correct that afterwards.
 - Two neighbours may differ by one replica plus 1/32, and such differences add up along the ring: a node that
   joins 200 others settles at 328 replicas beside a maximum of 351.
 - Growth stretches old groups, which are not moved just to shorten them: doubling leaves up to 29 peers.

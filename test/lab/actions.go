@@ -237,13 +237,25 @@ func (i *invocation) preload(ctx context.Context) (err error) {
 	errs := swapRates()
 	retry.Sleep(ctx, 100*time.Millisecond) // for the live appends in flight
 	before := i.getCost()
-	errs = append(errs, i.setLimitsLifted(true), i.runner.Preload(ctx, preloadWorkload, int64(*i.Bytes)))
+	errs = append(errs, i.setLimitsLifted(true), i.writePreload(ctx, int64(*i.Bytes)))
 	i.waitUntilDisksAreIdle(ctx)
 	i.excludeCost(before)
 	i.mutex.Lock()
 	i.preloadedBytes += int64(*i.Bytes)
 	i.mutex.Unlock()
 	return errors.Join(slices.Concat(errs, []error{i.setLimitsLifted(false)}, swapRates())...)
+}
+
+// writePreload lets the tailing consumers catch up before retention can remove what they have not read.
+func (e *experiment) writePreload(ctx context.Context, totalBytes int64) (err error) {
+	roundBytes := totalBytes
+	if retentionBytes := e.scenario.getRetentionBytes(); retentionBytes > 0 {
+		roundBytes = max(1, int64(float64(retentionBytes)/2/slices.Max(e.scenario.Workloads[0].GetGroupShares(e.scenario.GroupCount))))
+	}
+	for ; totalBytes > 0 && err == nil; totalBytes -= roundBytes {
+		err = e.runner.Preload(ctx, preloadWorkload, min(roundBytes, totalBytes))
+	}
+	return err
 }
 
 // waitUntilDisksAreIdle lets the flushes and compactions that a preload caused end at the host's speed.

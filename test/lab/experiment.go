@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -207,7 +206,7 @@ func (e *experiment) startLoad(driver loadgen.Driver) error {
 		Workloads: slices.Clone(scenario.Workloads), Window: scenario.Window, Timeout: scenario.AppendTimeout,
 		TailCount: scenario.TailCount, Verify: true, IsCompacted: strings.Contains(scenario.TopicConfig["cleanup.policy"], "compact"),
 	}
-	config.RetentionBytes, _ = strconv.ParseInt(scenario.TopicConfig["retention.bytes"], 10, 64) // 0 if it is not set
+	config.RetentionBytes = scenario.getRetentionBytes()
 	affected, err := e.getAffectedGroups()
 	if err != nil {
 		return err

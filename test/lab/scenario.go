@@ -178,6 +178,12 @@ func (s *Scenario) complete() error {
 
 func (s *Scenario) getLimits() throttle.Limits { return s.Limits.apply(profiles[s.Profile]) }
 
+// getRetentionBytes returns 0 if the topic has no such limit.
+func (s *Scenario) getRetentionBytes() int64 {
+	retentionBytes, _ := strconv.ParseInt(s.TopicConfig["retention.bytes"], 10, 64)
+	return retentionBytes
+}
+
 // needsLinks reports whether the network is ever limited or cut.
 func (s *Scenario) needsLinks() bool {
 	limits := s.getLimits()

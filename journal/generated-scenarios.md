@@ -1,0 +1,40 @@
+# Generated catch-up scenarios
+
+## Problem
+
+Catch-up met its target in the scenarios that it was tuned on, and failed in ordinary variations of them. Each failure had led to one more
+controller. A search needs many cases that nobody chose, and a verdict that does not depend on their hardware.
+
+## Design
+
+`pacelog-lab survey` draws a scenario from a seed, runs it on real processes, and divides the time until in step by the lab's roofline.
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Real processes on emulated disks and links | The simulator | The simulator charges nothing for CPU, the collector or TCP. It serves for iteration, not for acceptance |
+| The backlog is preloaded | A real absence | A scenario takes one minute instead of several |
+| The control is the last window before the fault | A second run, or the windows after the catch-up | The later windows would excuse a failure that outlasts the catch-up. The control has no compaction yet, which is stricter |
+| The time of an interrupted transfer is added | Only the last start counts | The first version did that, and divided a part of the transfer by the whole roofline |
+
+The roofline writes live records once and uncompressed, makes 40 syncs a second, and compresses the backlog with zstd. It charges nothing for
+requests, compaction or replays. **It is lenient for telemetry,** which columnar blocks store in half of zstd's size, so ratios below 1 occur there.
+
+## Wrong guesses
+
+- A cap on the append rate, meant to spare the host, left the live load at 1 to 4% of the disk in a third of the seeds. Batches now grow instead.
+- An unlimited preload outran the tailing consumer, and retention removed its next record. The preload now waits for it.
+
+## The rate search and duty cycle, on the first 17 seeds
+
+One run each at dd740aab, on 8 reserved cores of a busy machine: 9 met, 7 missed and 1 failed. Interrupted transfers still counted only their last start.
+
+| Seed | Conditions | Time / roofline | p99, ms |
+|---|---|---|---|
+| 5 | Telemetry, 588 compacted groups, interrupted | 2.3 | 31 |
+| 7 | 22 MiB/s disks, 209 compacted groups | 2.1 | 44 |
+| 8 | 13 MiB/s disks at 30% live load, 3,345 producers, a rack down | 5.4 | Appends failed |
+| 10 | Telemetry, a wiped node, an 11 MiB/s link | 0.9 | 56 |
+| 12 | A wiped node with 1,098 groups | Not in step after 2 minutes | Appends failed |
+| 13 | Retention, 2 replays, interrupted | 2.5 | 29 |
+| 14 | Retention, a replay, 2,343 producers, interrupted | 3.1 | 65 |
+| 15 | One busy group beside 916, distinct keys, a replay | 1.5 | 60 |
