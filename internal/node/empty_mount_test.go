@@ -1,13 +1,11 @@
 package node
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/storage/vfs/memfs"
 )
@@ -118,24 +116,77 @@ func TestVolumeIsRefusedAfterARecoveryWithoutIt(t *testing.T) {
 	require.NotEqual(t, incarnation, s.leader.node.directory.GetIncarnation())
 }
 
-func TestVolumeReturnsAfterItsSuccessorHasJoinedAnotherGroup(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t)
+// startSoleReplicaOnAnEmptyMountPoint returns once the successor of the volume has joined the metadata group.
+func (s *scenario) startSoleReplicaOnAnEmptyMountPoint() (holder *testMember, volume *memfs.FS) {
 	s.appendKeys("a")
 	s.setReplicaCount(1)
-	holder := s.findLeader()
-	volume := s.replaceVolume(holder, memfs.New(11))
+	holder = s.findLeader()
+	volume = s.replaceVolume(holder, memfs.New(11))
 	s.runFor(10 * time.Second)
-	require.NotNil(t, holder.node.groups.FindGroup(ids.MetadataGroup))
-	s.replaceVolume(holder, volume)
-	s.runFor(30 * time.Second)
-	var err error
-	if s.findLeader() == nil {
-		err = errors.New("the intact volume elects no leader")
+	require.NotNil(s.t, holder.node.groups.FindGroup(ids.MetadataGroup))
+	return holder, volume
+}
+
+func TestVolumeReturnsAfterItsSuccessorHasJoinedAnotherGroup(t *testing.T) {
+	t.Parallel()
+	for name, interpose := range map[string]func(s *scenario, holder *testMember){
+		"at once": func(*scenario, *testMember) {},
+		"after a second empty volume": func(s *scenario, holder *testMember) {
+			s.replaceVolume(holder, memfs.New(12))
+		},
+		"after a restart of all nodes": func(s *scenario, _ *testMember) {
+			s.cutPower(s.members...)
+			for _, m := range s.members {
+				s.start(m)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			holder, volume := s.startSoleReplicaOnAnEmptyMountPoint()
+			interpose(s, holder)
+			s.runFor(10 * time.Second)
+			// The mount point keeps its data, so the two directories can take turns.
+			for _, next := range []*memfs.FS{volume, holder.fs, volume} {
+				s.replaceVolume(holder, next)
+				s.runFor(30 * time.Second)
+				require.True(t, holder.node.groups.FindGroup(ids.MetadataGroup).IsVoter())
+			}
+			require.Same(t, holder, s.findLeader())
+			s.appendKeys("b")
+			require.Equal(t, []string{"", "a", "b"}, readValues(t, holder.node, Local, s.awaitCall))
+		})
 	}
-	expectedtest.RequireFailure(t, err, "elects no leader")
-	request := RecoveryRequest{Group: testGroup, FromQuarantine: true}
-	s.awaitCall(func(done func(error)) { holder.node.RecoverGroup(request, done) })
-	s.runFor(5 * time.Second)
-	require.Equal(t, []string{"", "a"}, readValues(t, holder.node, Local, s.awaitCall))
+}
+
+func TestSnapshotOfASupersededVolumeIsRefused(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t)
+	incarnation, snapshot := s.third.node.directory.GetIncarnation(), s.third.fs.Clone()
+	s.appendKeys("a")
+	s.runFor(time.Second)
+	s.replaceVolume(s.third, memfs.New(11))
+	s.requireConvergence("a")
+	s.cutPower(s.members...)
+	s.start(s.leader)
+	s.start(s.second)
+	s.replaceVolume(s.third, snapshot)
+	s.runFor(10 * time.Second)
+	require.NotEqual(t, incarnation, s.third.node.directory.GetIncarnation())
+	s.requireConvergence("a")
+}
+
+func TestVolumeIsRefusedAfterADeletionWithoutIt(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t)
+	incarnation := s.third.node.directory.GetIncarnation()
+	volume := s.replaceVolume(s.third, memfs.New(11))
+	s.runFor(10 * time.Second)
+	s.executeOn(s.leader, topicDeletion)
+	s.runFor(time.Second)
+	s.cutPower(s.members...)
+	s.start(s.leader)
+	s.replaceVolume(s.third, volume)
+	s.runFor(10 * time.Second)
+	require.NotEqual(t, incarnation, s.third.node.directory.GetIncarnation())
 }

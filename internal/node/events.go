@@ -85,6 +85,7 @@ func (n events) HandleClusterJoin() {
 func (n events) HandleCatalogChange(update metadata.CatalogUpdate) {
 	catalog := update.Catalog
 	n.peers.RaiseClusterVersion(catalog.ClusterVersion)
+	n.rollback.ObserveCatalog(catalog, update.Change.AffectsDeletions)
 	if update.Change.AffectsDeletions {
 		n.routes.DropDeletedRoutes(catalog)
 	}

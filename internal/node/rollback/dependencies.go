@@ -11,6 +11,7 @@ import (
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -38,6 +39,7 @@ type Directory interface {
 	AddBoot(replayed []datadir.Boot, startSequence uint64)
 	GetBoot() datadir.Boot
 	GetBoots() []datadir.Boot
+	GetClusterVersion() version.Cluster
 	GetCurrentDirectory() string
 	GetIdentity() datadir.Identity
 }

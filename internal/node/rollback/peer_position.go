@@ -48,10 +48,8 @@ func (w *peerWALPosition) contradicts(incarnation ids.Incarnation, boots []datad
 	return boots[i].ID != w.bootID || (i+1 < len(boots) && w.sequence >= boots[i+1].StartSequence)
 }
 
+// advance requires that the position is empty or of incarnation.
 func (w *peerWALPosition) advance(incarnation ids.Incarnation, current datadir.Boot) {
-	if w.incarnation != 0 && w.incarnation != incarnation {
-		w.retired = append(w.retired[max(0, len(w.retired)+1-maxRetiredCount):], w.incarnation)
-	}
 	if w.bootID != current.ID {
 		w.incarnation, w.bootNumber, w.bootID, w.sequence = incarnation, current.Number, current.ID, current.StartSequence
 	}
@@ -90,15 +88,20 @@ func (d *Detector) servePosition(payload []byte, reply func([]byte)) {
 		return
 	}
 	p := d.Peers.EnsurePeer(id)
-	position := getPeerState(p).position
+	state := getPeerState(p)
+	position := &state.position
 	if len(r.Buffer) > 0 {
 		incarnation, boots := ids.Incarnation(r.GetUint()), datadir.DecodeBoots(&r)
-		position = getPeerState(p).selectPosition(incarnation)
+		position = state.selectPosition(incarnation)
 		// A delayed request must not retire a newer incarnation.
 		isKnown := position.incarnation == incarnation || position.incarnation == 0
 		if r.Err == nil && isKnown && position.bootID != boots[len(boots)-1].ID && !position.contradicts(incarnation, boots) {
 			position.advance(incarnation, boots[len(boots)-1])
-			d.replacePosition(p, position)
+			if position == &state.position {
+				d.replacePosition(p, *position)
+			} else {
+				d.savePosition(p)
+			}
 		}
 	}
 	var w wire.Writer
@@ -109,7 +112,8 @@ func (d *Detector) servePosition(payload []byte, reply func([]byte)) {
 // replacePosition drops the accepted boot, which another node's recorded position supersedes or contradicts.
 func (d *Detector) replacePosition(p *peers.Peer, replacement peerWALPosition) {
 	state := getPeerState(p)
-	state.position, state.predecessor, state.copyBoots = replacement, peerWALPosition{}, nil
+	state.setPosition(replacement)
+	state.copyBoots = nil
 	d.savePosition(p)
 	d.Peers.RejectBoot(p)
 }
@@ -151,7 +155,7 @@ func (d *Detector) GetKnownAddress(p *peers.Peer) string { return getPeerState(p
 // such a voter later.
 func (d *Detector) VerifyBoot(p *peers.Peer, boots []datadir.Boot, isCopy bool) {
 	state := getPeerState(p)
-	d.switchIncarnation(p, p.Description.Incarnation)
+	state.switchIncarnation(p.Description.Incarnation)
 	state.position.address = p.Description.PeerAddress
 	state.previousPosition = state.position
 	state.position.advance(p.Description.Incarnation, boots[len(boots)-1])
@@ -205,7 +209,7 @@ func (d *Detector) comparePosition(p *peers.Peer, boots []datadir.Boot, sendsBoo
 			case errors.Is(result.Err, nodeerr.ErrOutcomeUnknown):
 				d.comparePosition(p, boots, sendsBoots, other, func() {})
 			case r.Err == nil && !sendsBoots && slices.Contains(shown.retired, p.Link.Incarnation):
-				d.comparePosition(p, boots, true, other, done) // other may still have its position as the predecessor
+				d.comparePosition(p, boots, true, other, done) // other may still have its position as a superseded one
 				return
 			case r.Err == nil && shown.contradicts(p.Link.Incarnation, boots):
 				bootID := p.BootID

@@ -8,24 +8,27 @@ import (
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/walwriter"
+	"pacelog/internal/version"
 )
 
 // Records is the durable state of this package, as a replay of the WAL finds it.
 type Records struct {
-	boots     []datadir.Boot
-	positions map[ids.Node]peerWALPosition
+	boots      []datadir.Boot
+	positions  map[ids.Node]peerWALPosition
+	superseded map[ids.Node][]peerWALPosition
 }
 
 // ApplyRecord takes a RecordNodeState, RecordPeerPosition or RecordPeerSequences. An error is left in its body.
 func (r *Records) ApplyRecord(record walwriter.Record) {
 	if r.positions == nil {
-		r.positions = map[ids.Node]peerWALPosition{}
+		r.positions, r.superseded = map[ids.Node]peerWALPosition{}, map[ids.Node][]peerWALPosition{}
 	}
 	switch body := record.Body; record.Kind {
 	case walwriter.RecordNodeState:
 		r.boots = datadir.DecodeBoots(body)
 	case walwriter.RecordPeerPosition:
 		r.positions[ids.Node(record.ID)] = decodePosition(body)
+		r.superseded[ids.Node(record.ID)] = decodeSuperseded(body)
 	case walwriter.RecordPeerSequences:
 		for len(body.Buffer) > 0 && body.Err == nil {
 			id, sequence := ids.Node(body.GetUint()), body.GetUint()
@@ -46,7 +49,7 @@ func (d *Detector) RestoreState(directory string, lastSequence uint64, replayed 
 	d.Directory.AddBoot(replayed.boots, lastSequence+1)
 	for _, id := range slices.Sorted(maps.Keys(replayed.positions)) {
 		p := d.Peers.EnsurePeer(id)
-		getPeerState(p).position = replayed.positions[id]
+		getPeerState(p).position, getPeerState(p).superseded = replayed.positions[id], replayed.superseded[id]
 		getPeerState(p).savedSequence = replayed.positions[id].sequence
 	}
 	return nil
@@ -67,8 +70,12 @@ func (d *Detector) HasUnsavedPositions() bool {
 
 func (d *Detector) savePosition(p *peers.Peer) {
 	state := getPeerState(p)
-	if durable := state.getDurablePosition(); durable.incarnation != 0 {
-		durable.encode(d.WAL.BeginRecord(walwriter.RecordPeerPosition, uint64(p.ID)))
+	if state.position.incarnation != 0 {
+		w := d.WAL.BeginRecord(walwriter.RecordPeerPosition, uint64(p.ID))
+		state.position.encode(w)
+		if d.Directory.GetClusterVersion() >= version.Cluster5 {
+			encodeSuperseded(w, state.superseded)
+		}
 		d.WAL.EndRecord(false)
 		state.savedSequence = state.position.sequence
 	}
@@ -76,7 +83,7 @@ func (d *Detector) savePosition(p *peers.Peer) {
 
 func (d *Detector) hasUnsavedPosition(p *peers.Peer) bool {
 	state := getPeerState(p)
-	return state.position.sequence != state.savedSequence && !state.isProvisional()
+	return state.position.sequence != state.savedSequence
 }
 
 // SaveChangedSequences adds a few bytes per peer to the WAL write that is about to start.

@@ -1,13 +1,14 @@
 // Package rollback decides whether a replica may vote and answer, given that its disk may have lost writes. Its checks
 // feed the state machine in replica_state.go:
 //   - peer_position.go: peers remember how far this node's WAL was durable, and confirm or contradict its boot.
-//   - predecessor.go lets a disk return after a start without it.
+//   - superseded.go lets a disk return after a start without it.
 //   - vote_floor.go covers the writes that no peer has heard of.
 //   - marker.go recognises a copied directory, for which a majority's confirmation is not enough.
 //   - divergence.go stops a replica after a rollback that passed all of those, such as a block snapshot.
 package rollback
 
 import (
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/attachment"
 	"pacelog/internal/node/datadir"
@@ -26,9 +27,9 @@ type Detector struct {
 	voterPolling       voterPolling
 	floorTransferCount int
 	// advancedPeers includes every peer with an unsaved sequence.
-	advancedPeers       []*peers.Peer
-	historyStep         int
-	hasProvisionalPeers bool // may be set without one
+	advancedPeers   []*peers.Peer
+	historyStep     int
+	observedCatalog *controller.Catalog
 }
 
 // Init must precede any other call.
@@ -49,8 +50,8 @@ func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }
 // peerState is this package's state for one peer.
 type peerState struct {
 	position           peerWALPosition
-	previousPosition   peerWALPosition // before bootID was accepted
-	predecessor        peerWALPosition // zero unless the incarnation of position is provisional
+	previousPosition   peerWALPosition   // before bootID was accepted
+	superseded         []peerWALPosition // of earlier incarnations that may return, oldest first
 	savedSequence      uint64
 	hasAdvanced        bool // is in advancedPeers
 	contradictedBootID uint64
@@ -76,7 +77,6 @@ func (d *Detector) StartChecks() {
 
 func (d *Detector) TickChecks() {
 	d.tickMarker()
-	d.tickPredecessors()
 	d.tickVoteFloors()
 	d.tickDivergence()
 }

@@ -1,0 +1,116 @@
+package rollback
+
+import (
+	"slices"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/raft"
+	"pacelog/internal/wire"
+)
+
+// A node can start before its volume is mounted, so a disk that another has superseded may return. Each incarnation is
+// a separate member to consensus, and one that returns is like a node that was down. Its witnesses therefore keep its
+// position, and retire it only once the cluster has relied on its loss: at a recovery, and at a topic's deletion.
+//
+// A superseded incarnation is also in the retired list of the current position, so whoever lacks its position refuses it.
+
+const (
+	maxSupersededCount = maxRetiredCount / 2
+	// tagSuperseded is a field of RecordPeerPosition, from version.Cluster5.
+	tagSuperseded = 1
+)
+
+// selectPosition returns the position that a boot of incarnation must not contradict.
+func (s *peerState) selectPosition(incarnation ids.Incarnation) *peerWALPosition {
+	if index := s.findSuperseded(incarnation); index >= 0 {
+		return &s.superseded[index]
+	}
+	return &s.position
+}
+
+func (s *peerState) findSuperseded(incarnation ids.Incarnation) int {
+	return slices.IndexFunc(s.superseded, func(position peerWALPosition) bool { return position.incarnation == incarnation })
+}
+
+// switchIncarnation precedes the advance of the position to a boot of incarnation.
+func (s *peerState) switchIncarnation(incarnation ids.Incarnation) {
+	previous := s.position
+	if previous.incarnation == 0 || previous.incarnation == incarnation {
+		return
+	}
+	next := peerWALPosition{incarnation: incarnation}
+	if index := s.findSuperseded(incarnation); index >= 0 {
+		next = s.superseded[index]
+	}
+	s.setPosition(next)
+	previous.retired = nil
+	s.superseded = append(s.superseded[max(0, len(s.superseded)+1-maxSupersededCount):], previous)
+}
+
+// setPosition makes next the current position. Every other incarnation that either position names is retired in it.
+func (s *peerState) setPosition(next peerWALPosition) {
+	var retired []ids.Incarnation
+	for _, incarnation := range slices.Concat(next.retired, s.position.retired, []ids.Incarnation{s.position.incarnation}) {
+		if incarnation != 0 && incarnation != next.incarnation && !slices.Contains(retired, incarnation) {
+			retired = append(retired, incarnation)
+		}
+	}
+	next.retired = retired[max(0, len(retired)-maxRetiredCount):]
+	if index := s.findSuperseded(next.incarnation); index >= 0 {
+		s.superseded = slices.Delete(s.superseded, index, index+1)
+	}
+	s.position = next
+}
+
+func encodeSuperseded(w *wire.Writer, positions []peerWALPosition) {
+	w.PutField(tagSuperseded, func(field *wire.Writer) {
+		for _, position := range positions {
+			position.encode(field)
+		}
+	})
+}
+
+func decodeSuperseded(r *wire.Reader) (positions []peerWALPosition) {
+	for tag, field := range r.GetFields() {
+		if tag != tagSuperseded {
+			field.Fail()
+		}
+		for len(field.Buffer) > 0 && field.Err == nil {
+			positions = append(positions, decodePosition(field))
+		}
+	}
+	return positions
+}
+
+// ObserveMembership takes a committed membership before the route of its group has it. A recovery has taken the
+// superseded disks for lost, and they could form the group's former majority.
+func (d *Detector) ObserveMembership(id ids.Group, membership *raft.Membership) {
+	known := &raft.Membership{}
+	if route := d.Routes.FindRoute(id); route != nil && route.Membership != nil {
+		known = route.Membership
+	}
+	if membership.IsRecoveredSince(known) {
+		d.retireSuperseded()
+	}
+}
+
+// ObserveCatalog takes each published catalog. A deletion accepts the answer of a node's current disk as proof that
+// the topic's replicas are gone, and a superseded disk could acknowledge appends to them.
+func (d *Detector) ObserveCatalog(catalog *controller.Catalog, mayDelete bool) {
+	previous := d.observedCatalog
+	d.observedCatalog = catalog
+	if mayDelete && previous != nil && slices.ContainsFunc(previous.GetGroupIDs(), catalog.IsDeleted) {
+		d.retireSuperseded()
+	}
+}
+
+func (d *Detector) retireSuperseded() {
+	for _, p := range d.Peers.ListPeers() {
+		if state := getPeerState(p); len(state.superseded) > 0 {
+			state.superseded = nil
+			d.savePosition(p)
+			d.WAL.RequestWrite()
+		}
+	}
+}
