@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/localcluster"
 	"pacelog/test/testcluster"
 )
 
@@ -53,6 +54,18 @@ func TestDevKeepsItsDataDirectoryAcrossRuns(t *testing.T) {
 	url, stop = startDev(t, "--data-dir", directory)
 	require.Equal(t, "hello\n", run("", "consume", "events"))
 	stop()
+}
+
+func TestDevUsesTheGivenPortsOrFails(t *testing.T) {
+	t.Parallel()
+	address, reservation, err := localcluster.ReserveAddress(0)
+	require.NoError(t, err)
+	require.NoError(t, reservation.Close())
+	_, port, _ := strings.Cut(address, ":")
+	url, stop := startDev(t, "--http-port", port, "--kafka-port", "0", "--peer-port", "0")
+	defer stop()
+	require.Equal(t, "http://"+address, url)
+	requireCommandError(t, testcluster.RunCommand(t, testcluster.NewCommand(t, "dev", "--kafka-port", port), ""), "address already in use")
 }
 
 func TestDevDemoVerifiesItsRunAndLeavesNothing(t *testing.T) {

@@ -1437,6 +1437,8 @@ components:
           items:
             $ref: '#/components/schemas/appendhealth.Failure'
           type: array
+        awaits_only_moves:
+          type: boolean
         catch_up:
           $ref: '#/components/schemas/catchup.Status'
         cluster:

@@ -49,6 +49,7 @@ type Service struct {
 	auditLog    *audit.Log
 
 	storageWarnings atomic.Pointer[[]string]
+	certificates    atomic.Pointer[auth.Certificates]
 }
 
 // New registers the service's call handlers on n. offsets may be nil.

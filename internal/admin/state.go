@@ -43,6 +43,7 @@ func (s *Service) getLocalReport(ctx context.Context, request reportRequest) (*n
 		return nil, err
 	}
 	report.Warnings = s.listSetupWarnings(ctx)
+	s.addCertificateState(report)
 	if request.LeadersOnly {
 		report.Replicas = slices.DeleteFunc(report.Replicas, func(replica node.ReplicaReport) bool { return replica.Role != leaderRole })
 	}

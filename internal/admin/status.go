@@ -38,6 +38,7 @@ func (s *Service) getStatus(request *http.Request, _ *api.Empty) (*api.Status, e
 	status := state.buildStatus()
 	status.Cluster, status.AnsweredBy = s.node.GetCluster(), s.node.GetID()
 	status.Warnings = append(<-consumerWarnings, status.Warnings...)
+	status.Warnings = append(status.Warnings, describeCallerCertificate(request.TLS, state.now)...)
 	return status, nil
 }
 
@@ -45,11 +46,11 @@ func (s *Service) getStatus(request *http.Request, _ *api.Empty) (*api.Status, e
 type groupFindings struct {
 	leaderless, atRisk, moving, rackMajority []string
 	lagging                                  map[ids.Node][]string // by live voter that is not in step
-	isReceiving                              map[ids.Node]bool
+	isReceiving, isVoter                     map[ids.Node]bool
 }
 
 func (c *clusterState) classifyGroups() groupFindings {
-	findings := groupFindings{lagging: map[ids.Node][]string{}, isReceiving: map[ids.Node]bool{}}
+	findings := groupFindings{lagging: map[ids.Node][]string{}, isReceiving: map[ids.Node]bool{}, isVoter: map[ids.Node]bool{}}
 	racks := map[string]bool{}
 	for _, node := range c.catalog.Nodes {
 		if node.State != controller.NodeDecommissioned {
@@ -73,6 +74,7 @@ func (c *clusterState) classifyGroups() groupFindings {
 			findings.rackMajority = append(findings.rackMajority, group.Name)
 		}
 		for _, id := range group.Voters {
+			findings.isVoter[id] = true
 			if c.isAlive[id] && !slices.Contains(group.InStep, id) {
 				findings.lagging[id] = append(findings.lagging[id], group.Name)
 			}
@@ -146,9 +148,18 @@ func (c *clusterState) buildStatus() *api.Status {
 			*problems = append(*problems, describeCatchUp(node, names))
 		}
 	}
+	isUnreadyWithoutCause := func(node api.Node) bool {
+		if !node.IsAlive || node.IsReady || len(node.Problems) > 0 || len(findings.leaderless) > 0 || len(findings.lagging[node.ID]) > 0 {
+			return false
+		}
+		report := c.reports[node.ID]
+		return !report.AwaitsOnlyMoves && (!findings.isReceiving[node.ID] || report.HasObstacleBesidesReplicas())
+	}
 	addNodes(problems, api.ProblemNodeNotReady, "not every replica is a voter in step", func(node api.Node) bool {
-		isReceiving := node.IsAlive && findings.isReceiving[node.ID] && !c.reports[node.ID].HasObstacleBesidesReplicas()
-		return node.IsAlive && !node.IsReady && len(node.Problems) == 0 && len(findings.leaderless) == 0 && len(findings.lagging[node.ID]) == 0 && !isReceiving
+		return isUnreadyWithoutCause(node) && findings.isVoter[node.ID]
+	})
+	addNodes(warnings, api.ProblemNodeNotReady, "not ready, but no group has a voter there", func(node api.Node) bool {
+		return isUnreadyWithoutCause(node) && !findings.isVoter[node.ID]
 	})
 	isFilling := func(node api.Node) bool {
 		return node.SecondsUntilDiskFull > 0 && node.SecondsUntilDiskFull < diskWarningTime.Seconds()

@@ -35,5 +35,8 @@ func TestMoveHidesNoRackMajorityAndNoOtherReasonForUnreadiness(t *testing.T) {
 	require.Contains(t, getKinds(s.buildStatus().Warnings), api.ProblemRackMajority)
 
 	receiver.NotReadyReason = "the node is catching up: it has not loaded the current catalog"
+	require.Contains(t, getKinds(s.buildStatus().Warnings), api.ProblemNodeNotReady, "no group has a voter there")
+	metadata := s.views[ids.MetadataGroup]
+	metadata.Voters, metadata.InStep = s.catalog.GetNodeIDs(), s.catalog.GetNodeIDs()
 	require.Equal(t, []api.ProblemKind{api.ProblemNodeNotReady}, getKinds(s.buildStatus().Problems))
 }

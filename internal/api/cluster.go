@@ -50,7 +50,8 @@ const (
 	ProblemMoving              ProblemKind = "moving"
 	ProblemRackMajority        ProblemKind = "rack_majority"
 	ProblemRackName            ProblemKind = "rack_name"
-	ProblemNodeSetup           ProblemKind = "node_setup" // one of node.Report.Warnings
+	ProblemNodeSetup           ProblemKind = "node_setup"           // one of node.Report.Warnings
+	ProblemCertificateExpiring ProblemKind = "certificate_expiring" // the caller's; a node's is ProblemNodeSetup
 	ProblemSingleReplica       ProblemKind = "single_replica"
 	ProblemUpgradeNotFinalized ProblemKind = "upgrade_not_finalized"
 )

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -107,6 +106,13 @@ func (c *Certificates) GetPeerConfig() *tls.Config {
 // GetExpiry returns when the node's current certificate, or an authority that it depends on, expires.
 func (c *Certificates) GetExpiry() time.Time { return c.refreshMaterial().expiry }
 
+// GetReloadFailure returns why the files were refused when they were last read, or "".
+func (c *Certificates) GetReloadFailure() string {
+	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
+	return c.lastFailure
+}
+
 // refreshMaterial reloads the directory if that is due. Concurrent handshakes do not wait for the disk.
 func (c *Certificates) refreshMaterial() *keyMaterial {
 	if c.reloadMutex.TryLock() {
@@ -156,20 +162,11 @@ func loadNodeMaterial(directory string) (*keyMaterial, error) {
 }
 
 func loadAuthorities(directory string) (*x509.CertPool, error) {
-	path := filepath.Join(directory, authorityFile)
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
-	}
-	return authorities, nil
+	return loadCertificatePool(filepath.Join(directory, authorityFile))
 }
 
 func loadKeyPair(directory string) (tls.Certificate, error) {
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateFile), filepath.Join(directory, keyFile))
+	certificate, err := loadKeyPairFiles(filepath.Join(directory, certificateFile), filepath.Join(directory, keyFile))
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("load %s and %s in %s: %w", certificateFile, keyFile, directory, err)
 	}
@@ -192,13 +189,18 @@ func verifyNodeChain(chain []*x509.Certificate, authorities *x509.CertPool) (exp
 	if err != nil {
 		return expiry, fmt.Errorf("certificate %q from %q is not valid in this cluster: %w", chain[0].Subject, chain[0].Issuer, err)
 	}
+	return ComputeExpiry(paths), nil
+}
+
+// ComputeExpiry returns when the last of a certificate's verified paths expires.
+func ComputeExpiry(paths [][]*x509.Certificate) (expiry time.Time) {
 	for _, path := range paths {
 		first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
 		if first.NotAfter.After(expiry) {
 			expiry = first.NotAfter
 		}
 	}
-	return expiry, nil
+	return expiry
 }
 
 func hasRole(certificate *x509.Certificate, role string) bool {

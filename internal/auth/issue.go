@@ -83,7 +83,7 @@ func CreateCertificates(directory string, request CertificateRequest) error {
 		return err
 	}
 	// The file may list further authorities after the signing one, during a rotation.
-	trustedPEM, err := os.ReadFile(filepath.Join(directory, authorityFile))
+	trustedPEM, _, err := readPEMFile(filepath.Join(directory, authorityFile))
 	if err != nil {
 		return err
 	}
@@ -143,7 +143,7 @@ func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
 			return tls.Certificate{}, err
 		}
 	}
-	authority, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	authority, err := loadKeyPairFiles(certificatePath, keyPath)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("load the certificate authority in %s: %w", directory, err)
 	}

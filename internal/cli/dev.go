@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -33,9 +34,10 @@ const (
 )
 
 type devOptions struct {
-	nodeCount int
-	directory string
-	isDemo    bool
+	nodeCount                     int
+	directory                     string
+	isDemo                        bool
+	kafkaPort, peerPort, httpPort uint16
 }
 
 func newDevCommand() *cobra.Command {
@@ -52,6 +54,11 @@ func newDevCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.nodeCount, "nodes", 3, "`number` of nodes")
 	flags.StringVar(&options.directory, "data-dir", "", "`directory` that keeps the cluster for the next run (default: a temporary one)")
+	getPort := func(address string) uint16 { return netip.MustParseAddrPort(address).Port() }
+	const portUsage = "`port` of node 1 for %s; the other nodes take the next free ones, and 0 picks random ones"
+	flags.Uint16Var(&options.kafkaPort, "kafka-port", getPort(server.DefaultKafkaAddress), fmt.Sprintf(portUsage, "Kafka clients"))
+	flags.Uint16Var(&options.peerPort, "peer-port", getPort(server.DefaultPeerAddress), fmt.Sprintf(portUsage, "its peers"))
+	flags.Uint16Var(&options.httpPort, "http-port", getPort(server.DefaultHTTPAddress), fmt.Sprintf(portUsage, "HTTP"))
 	flags.BoolVar(&options.isDemo, "demo", false, "run the demonstration, on 6 nodes unless --nodes is given")
 	command.RunE = func(command *cobra.Command, _ []string) error { return runDev(command, options) }
 	return command
@@ -66,6 +73,9 @@ func runDev(command *cobra.Command, options devOptions) error {
 	}
 	if options.isDemo && options.nodeCount < devRackCount {
 		return fmt.Errorf("--nodes %d is too few for --demo, which kills one of %d racks", options.nodeCount, devRackCount)
+	}
+	if err := options.checkPorts(command, nil); err != nil {
+		return err
 	}
 	// A closed terminal or output pipe must not leave the temporary directory behind.
 	signal.Ignore(syscall.SIGPIPE)
@@ -85,10 +95,9 @@ func runDev(command *cobra.Command, options devOptions) error {
 	if err != nil {
 		return err
 	}
-	getPort := func(address string) int { return int(netip.MustParseAddrPort(address).Port()) }
 	cluster, err := localcluster.Open(localcluster.Options{
 		Directory: directory, Command: []string{executable, "serve"}, NodeCount: options.nodeCount, RackCount: devRackCount,
-		FirstKafkaPort: getPort(server.DefaultKafkaAddress), FirstPeerPort: getPort(server.DefaultPeerAddress), FirstHTTPPort: getPort(server.DefaultHTTPAddress),
+		FirstKafkaPort: int(options.kafkaPort), FirstPeerPort: int(options.peerPort), FirstHTTPPort: int(options.httpPort),
 	})
 	if err != nil {
 		return err
@@ -98,6 +107,9 @@ func runDev(command *cobra.Command, options devOptions) error {
 		return fmt.Errorf("--data-dir %s holds a cluster of %s, not %d", options.directory, formatCount(len(cluster.Nodes), "node"), options.nodeCount)
 	}
 	shareMemoryLimit(cluster)
+	if err := options.checkPorts(command, cluster.Nodes[0]); err != nil {
+		return err
+	}
 	s, err := startDevCluster(command, cluster)
 	if err != nil {
 		return err
@@ -120,6 +132,28 @@ func runDev(command *cobra.Command, options devOptions) error {
 		superviseNodes(s, cluster)
 	}
 	return errors.Join(err, localcluster.StopNodes(devStopTimeout, cluster.Nodes...))
+}
+
+// checkPorts refuses another port than one that a flag asks for; only a default may be replaced by the next free port.
+// first is node 1, or nil before its addresses are chosen and saved.
+func (o *devOptions) checkPorts(command *cobra.Command, first *localcluster.Node) error {
+	for index, flagName := range []string{"kafka-port", "peer-port", "http-port"} {
+		port := []uint16{o.kafkaPort, o.peerPort, o.httpPort}[index]
+		switch expected := fmt.Sprintf("127.0.0.1:%d", port); {
+		case !command.Flags().Changed(flagName) || port == 0:
+		case first == nil:
+			listener, err := net.Listen("tcp", expected)
+			if err != nil {
+				return fmt.Errorf("--%s: %w", flagName, err)
+			}
+			listener.Close()
+		default:
+			if address := []string{first.KafkaAddress, first.PeerAddress, first.HTTPAddress}[index]; address != expected {
+				return fmt.Errorf("--%s is %d, but node 1 has %s: --data-dir keeps the ports of its first run, and each listener needs its own", flagName, port, address)
+			}
+		}
+	}
+	return nil
 }
 
 func prepareDevDirectory(directory string) (string, error) {

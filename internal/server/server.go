@@ -208,6 +208,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	s.acceptDrops(n, kafkaServer)
 	adminService := admin.New(n, kafkaServer)
 	adminService.SetAuditLog(s.auditLog)
+	adminService.SetCertificates(s.certificates)
 	kafkaServer.SetClusterAdmin(adminService)
 	go watchStorage(ctx, s.config.DataDirectory, logger, adminService.SetStorageWarnings)
 	adminService.PublishKafkaListener(s.config.describeKafkaListener())

@@ -60,7 +60,7 @@ func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
 	}
 	r.checkLostVoters()
 	report.NotReadyReason = r.findReadinessObstacle()
-	report.IsReady = report.NotReadyReason == ""
+	report.IsReady, report.AwaitsOnlyMoves = report.NotReadyReason == "", r.awaitsOnlyMoves(report.NotReadyReason)
 	if r.Health.GetDiskProblem() != "" {
 		report.HasDiskProblem = true
 		report.Problems = append(report.Problems, r.Health.GetDiskProblem())

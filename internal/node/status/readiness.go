@@ -112,6 +112,21 @@ func (r *Report) HasObstacleBesidesReplicas() bool {
 	return r.NotReadyReason != "" && !strings.HasSuffix(r.NotReadyReason, replicaCountSuffix)
 }
 
+// awaitsOnlyMoves computes Report.AwaitsOnlyMoves. The node decides that itself, because another node's view of a
+// move is of another moment than the report.
+func (r *Reporter) awaitsOnlyMoves(notReadyReason string) bool {
+	return strings.HasSuffix(notReadyReason, replicaCountSuffix) && len(r.lostVoters.unverified) == 0 &&
+		!slices.ContainsFunc(r.Groups.ListGroups(), func(g *group.Group) bool {
+			membership := g.GetCommittedMembership()
+			self, _ := membership.FindMember(g.GetSelf().ID)
+			return g.Placement != nil && (self.WasVoter || self.IsVoter && !membership.IsJoint()) && !r.isVerifiedInStep(g)
+		})
+}
+
+func (r *Reporter) isVerifiedInStep(g *group.Group) bool {
+	return r.Rollback.IsVerified(g) && !r.Rollback.IsUnconfirmedCopy(g) && g.IsInStep()
+}
+
 // isMetadataLearnerBehind needs a leader: an outage of the metadata group must not make every node unready.
 func (r *Reporter) isMetadataLearnerBehind() bool {
 	g := r.Groups.FindGroup(ids.MetadataGroup)
@@ -130,8 +145,7 @@ func (r *Reporter) countReadyReplicas() (readyCount, requiredCount int) {
 		if isLeaving {
 			requiredCount++
 		}
-		isInStep := r.Rollback.IsVerified(g) && !r.Rollback.IsUnconfirmedCopy(g) && g.IsInStep()
-		if isInStep && (isLeaving || (isPlaced && r.isFullVoter(g))) {
+		if r.isVerifiedInStep(g) && (isLeaving || (isPlaced && r.isFullVoter(g))) {
 			readyCount++
 		}
 	}
