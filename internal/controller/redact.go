@@ -7,13 +7,15 @@ func (c *Command) GetRedacted() any {
 		return map[string]any{"mode": c.PutUsers.Mode, "users": listUserNames(c.PutUsers.Users)}
 	case c.AlterCredentials != nil:
 		changes := map[string]string{"user": c.AlterCredentials.Name}
-		for mechanism, credential := range map[string]*Credential{"scram_sha_256": c.AlterCredentials.SHA256, "scram_sha_512": c.AlterCredentials.SHA512} {
+		addChange := func(mechanism string, credential *Credential) {
 			if credential != nil && credential.IsZero() {
 				changes[mechanism] = "deleted"
 			} else if credential != nil {
 				changes[mechanism] = "set"
 			}
 		}
+		addChange("scram_sha_256", c.AlterCredentials.SHA256)
+		addChange("scram_sha_512", c.AlterCredentials.SHA512)
 		return changes
 	case c.Restore != nil:
 		step := *c.Restore

@@ -83,12 +83,12 @@ type Report struct {
 	NotReadyReason string `json:"not_ready_reason,omitempty"`
 	// AwaitsOnlyMoves means that the node is unready only for replicas that are moving to it, on which no group relies yet.
 	AwaitsOnlyMoves bool `json:"awaits_only_moves,omitempty"`
-	ReplicaCount   int    `json:"replica_count"`
-	InStepCount    int    `json:"in_step_count"`
-	QuorumCount    int    `json:"quorum_count"` // replicas that lead, or that acknowledge a leader's tail
-	LeaderCount    int    `json:"leader_count"`
-	IsOverloaded   bool   `json:"is_overloaded"`
-	IsQuarantined  bool   `json:"is_quarantined"` // barred from leading after a failure or a restart
+	ReplicaCount    int  `json:"replica_count"`
+	InStepCount     int  `json:"in_step_count"`
+	QuorumCount     int  `json:"quorum_count"` // replicas that lead, or that acknowledge a leader's tail
+	LeaderCount     int  `json:"leader_count"`
+	IsOverloaded    bool `json:"is_overloaded"`
+	IsQuarantined   bool `json:"is_quarantined"` // barred from leading after a failure or a restart
 	// Health gives the measurements that the node tells its peers.
 	Health string `json:"health"`
 	// ShareBytesPerSecond is the rate to which admission control limits each busy group, or 16 GiB/s without a limit.
