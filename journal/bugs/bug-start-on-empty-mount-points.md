@@ -26,3 +26,18 @@ the new incarnation's answer as proof that the old replicas are gone, and nothin
 
 A model that had not written the fix showed that any data group with a leader also adds the new incarnation, within 100 ms. The fix therefore covers only
 clusters in which every group of those nodes loses its majority. Waiting for the catalog would delay a disk's replacement during an outage of the metadata group.
+
+## The open part, closed
+
+| Option | Verdict |
+|---|---|
+| Refuse to start on an empty directory | A replaced disk must rejoin by itself, and nothing on the node tells the two cases apart |
+| Keep the successor out while a group needs its predecessor | One dead single-replica group would keep every other group of that node short of a replica |
+| Recover from the quarantine automatically | A recovery finalizes upgrades and fences; it must stay an operator's decision |
+| **Witnesses keep the position of each superseded disk** | Chosen. It also deletes the provisional state and its polling |
+
+Retirement on joining was never needed by consensus: each incarnation is its own member, and a returning one is a node that was down while its replicas moved.
+What relies on a disk's loss is a recovery and a topic's deletion, so those two retire all superseded disks. The position record gains a tagged field at version 5.
+Before that, and on an earlier release, a restarted witness takes a superseded disk for retired, which is the safe side.
+
+The simulator swaps a volume and its mount point up to four times. `TestVolumeIsRefusedAfterADeletionWithoutIt` fails without the retirement.

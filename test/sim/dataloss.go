@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/raft"
@@ -91,6 +92,35 @@ func (c *cluster) wipeDisk() {
 	s := c.chooseVictim()
 	c.crashServers((*server).cutPower, s)
 	s.replaceDisk(memfs.New(c.random.Uint64()))
+}
+
+// unmountVolume runs the victim on an empty mount point for a while, or on its volume and that mount point in turn.
+func (c *cluster) unmountVolume() {
+	f := &c.faults
+	if f.isRollbackPending || f.twin != nil {
+		return
+	}
+	s, absentDisk := c.chooseVictim(), memfs.New(c.random.Uint64())
+	var swapDisks func(remainingCount int)
+	swapDisks = func(remainingCount int) {
+		if f.isRollbackPending = false; c.isLoadStopped {
+			return
+		}
+		c.logEvent("node %d: volume and mount point swapped", s.config.ID)
+		c.crashServers((*server).cutPower, s)
+		presentDisk := s.disk
+		// The end of a disk fault applies to the disk that the server has then.
+		presentDisk.SetFaultHook(nil)
+		presentDisk.FailPowerAt(0)
+		presentDisk.SetCapacity(diskCapacityBytes)
+		s.replaceDisk(absentDisk)
+		absentDisk = presentDisk
+		s.recordDiskLoss() // a recovery or a deletion may have retired it
+		if f.isRollbackPending = remainingCount > 0; f.isRollbackPending {
+			c.scheduler.After(c.drawDuration(time.Second, 8*time.Second), func() { swapDisks(remainingCount - 1) })
+		}
+	}
+	swapDisks(drawElement(c.random, 1, 1, 3))
 }
 
 func (s *server) replaceDisk(disk *memfs.FS) {

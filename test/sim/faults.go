@@ -78,6 +78,7 @@ func listDataLossFaults() []action {
 		{"damaged file", (*cluster).damageFile},
 		{"damaged WAL", (*cluster).damageWALAndRestart},
 		{"wiped disk", (*cluster).wipeDisk},
+		{"unmounted volume", (*cluster).unmountVolume},
 		{"rolled-back disk", (*cluster).rollBackDisk},
 		{"overwritten files", (*cluster).overwriteFiles},
 		{"restored copy", (*cluster).restoreCopy},
