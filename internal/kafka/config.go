@@ -95,6 +95,10 @@ const (
 	// maxBackloggedInflightBytes replaces it while the connection is backlogged.
 	maxBackloggedInflightBytes = 16 << 10
 
+	// handshakesPerSlot bounds the TLS handshakes in progress to about two seconds of work. In a longer queue, clients
+	// would give up before their turn, and the node would compute only handshakes that nobody finishes.
+	handshakesPerSlot = 2048
+
 	// loginTimeout bounds the TLS handshake and SASL authentication together.
 	loginTimeout = 30 * time.Second
 	// stallTimeout closes a connection that makes no progress inside a request.

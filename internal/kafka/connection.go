@@ -43,6 +43,8 @@ type connection struct {
 	isReadingStopped         atomic.Bool
 	isHealthProbe            bool
 	sizeField, keyAndVersion [4]byte
+	receivedSizeBytes        int    // of sizeField, by readRequestStart
+	hasStarted               bool   // the preamble and the TLS handshake are done
 	clientID                 string // of the latest request
 	software                 string // see clientTable
 	profile                  atomic.Pointer[clientProfile]
@@ -93,14 +95,25 @@ func newConnection(server *Server, conn *loop.Socket) *connection {
 	return c
 }
 
+// serve returns whenever it would wait between two requests, so that an idle connection holds no stack.
 func (c *connection) serve() {
-	err := c.readPreamble()
-	if err == nil {
-		err = c.startTLS()
+	var err error
+	if !c.hasStarted {
+		c.hasStarted = true
+		if err = c.readPreamble(); err == nil {
+			err = c.startTLS()
+		}
 	}
 	for err == nil {
 		err = c.serveRequest()
 	}
+	if !errors.Is(err, errReaderSuspended) {
+		c.finishServing(err)
+		c.server.removeConnection(c)
+	}
+}
+
+func (c *connection) finishServing(err error) {
 	if errors.Is(err, errResponseNotSent) && c.principal != nil {
 		c.drainRequests()
 	}
@@ -202,6 +215,12 @@ func (c *connection) startTLS() error {
 	if c.server.config.TLS == nil {
 		return nil
 	}
+	defer c.server.handshakeCount.Add(-1)
+	if int(c.server.handshakeCount.Add(1)) > handshakesPerSlot*cap(c.server.cpuSlots) {
+		c.abortWithReset(closeConnectionLimit)
+		c.server.logLimited("refused a Kafka connection because too many TLS handshakes are in progress")
+		return net.ErrClosed
+	}
 	stream := tls.Server(c.socket, c.server.config.TLS)
 	c.stream, c.output, c.socket.cpuSlots = stream, stream, c.server.cpuSlots
 	c.socket.LeaveLoop()
@@ -249,6 +268,9 @@ func (c *connection) serveRequest() error {
 	c.serverDelay = 0
 	c.waitForBacklog()
 	c.extendDeadline(math.MaxInt64)
+	if err := c.readRequestStart(); err != nil {
+		return err
+	}
 	frame, reserved, err := c.readFrame()
 	if err != nil {
 		return err

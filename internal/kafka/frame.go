@@ -32,9 +32,22 @@ func skipToAcks(frame []byte) decoder {
 	return d
 }
 
+// readRequestStart reads the first bytes of the next request, or returns errReaderSuspended if none has arrived.
+func (c *connection) readRequestStart() (err error) {
+	c.socket.isBetweenRequests, c.socket.maySuspend = true, true
+	c.receivedSizeBytes, err = c.stream.Read(c.sizeField[:])
+	c.socket.isBetweenRequests, c.socket.maySuspend = false, false
+	if c.receivedSizeBytes > 0 {
+		return nil // the next read repeats any error
+	}
+	return err
+}
+
 // readSize reads the length that precedes every request.
 func (c *connection) readSize(minimum, maximum int) (int, error) {
-	if _, err := io.ReadFull(c.stream, c.sizeField[:]); err != nil {
+	rest := c.sizeField[c.receivedSizeBytes:]
+	c.receivedSizeBytes = 0
+	if _, err := io.ReadFull(c.stream, rest); err != nil {
 		return 0, err
 	}
 	size := int(int32(binary.BigEndian.Uint32(c.sizeField[:])))

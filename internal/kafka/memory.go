@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// guaranteedConnectionCount connections are accepted even while the memory of the process is exhausted.
-	guaranteedConnectionCount = 8192
 	// unreservedRequestBytes is the size up to which a request other than Produce is part of its connection's fixed
 	// cost: a connection has one at a time. Logins, heartbeats and most Metadata requests therefore never wait.
 	unreservedRequestBytes = 1 << 10

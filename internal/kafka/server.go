@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"pacelog/internal/kafka/coordinator"
-	"pacelog/internal/memory"
+	"pacelog/internal/loop"
 )
 
 // Server serves Kafka clients.
@@ -34,8 +34,9 @@ type Server struct {
 	searchSlots        *semaphore.Weighted // see maxSearchCount
 	// cpuSlots bounds the goroutines that compute TLS handshakes or decode large requests, which leaves most
 	// cores to live appends during a reconnect storm.
-	cpuSlots   chan struct{}
-	probeSlots chan struct{} // see refuseConnection
+	cpuSlots       chan struct{}
+	handshakeCount atomic.Int32  // see handshakesPerSlot
+	probeSlots     chan struct{} // see refuseConnection
 	// writeQueue holds connections with completed Produce responses. Each is in it at most once, so a send
 	// never blocks the node's loop.
 	writeQueue chan *connection
@@ -53,6 +54,7 @@ type Server struct {
 	closeOnce  sync.Once
 	background sync.WaitGroup
 	readers    sync.WaitGroup
+	readerPool loop.ReaderPool
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
@@ -117,13 +119,7 @@ func (s *Server) startConnection(conn *net.TCPConn) error {
 	case len(s.connections) >= s.config.Limits.MaxConnections:
 		return s.refuseConnection(conn, func() {
 			s.metrics.countClose(closeConnectionLimit)
-			s.logLimited("refused a Kafka connection at the connection limit", "limit", s.config.Limits.MaxConnections)
-		})
-	case len(s.connections) >= guaranteedConnectionCount && memory.IsExhausted():
-		connectionCount := len(s.connections)
-		return s.refuseConnection(conn, func() {
-			s.metrics.countClose(closeConnectionLimit)
-			s.logLimited("refused a Kafka connection because --memory-limit is in use", "connection_count", connectionCount)
+			s.logLimited("refused a Kafka connection at the connection limit, which follows --memory-limit and the limit on open files", "limit", s.config.Limits.MaxConnections)
 		})
 	case s.isIsolated():
 		s.metrics.countClose(closeIsolated)
@@ -141,11 +137,7 @@ func (s *Server) startConnection(conn *net.TCPConn) error {
 		s.connections[c] = struct{}{}
 		s.metrics.connections.Inc()
 		s.readers.Add(1)
-		socket.StartReader(func() {
-			defer s.readers.Done()
-			c.serve()
-			s.removeConnection(c)
-		})
+		socket.StartPooledReader(&s.readerPool, c.serve)
 		return nil
 	}
 	resetConnection(conn)
@@ -163,6 +155,7 @@ func (s *Server) removeConnection(c *connection) {
 	defer s.mutex.Unlock()
 	delete(s.connections, c)
 	s.metrics.connections.Dec()
+	s.readers.Done()
 }
 
 func (s *Server) listConnections() []*connection {
@@ -222,6 +215,7 @@ func (s *Server) Close() {
 		})
 		s.readers.Wait()
 		timer.Stop()
+		s.readerPool.Close()
 		close(s.writeQueue)
 		s.background.Wait()
 	})

@@ -25,12 +25,23 @@ const (
 
 var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
 
+// errReaderSuspended means that the reader must return, and is called again for the next input.
+var errReaderSuspended error = suspensionError{}
+
+// suspensionError is a temporary net.Error, after which crypto/tls continues where it was.
+type suspensionError struct{}
+
+func (suspensionError) Error() string   { return "the reader is suspended until input arrives" }
+func (suspensionError) Timeout() bool   { return true }
+func (suspensionError) Temporary() bool { return true }
+
 // socket buffers a connection's input, beneath TLS if there is any. It holds no buffer while it is idle.
 type socket struct {
 	*loop.Socket
 	onInputDrained    func()        // called when everything received so far has been consumed
 	cpuSlots          chan struct{} // if set, the reader holds a slot, which it releases while it waits for input
 	isBetweenRequests bool
+	maySuspend        bool // Read returns errReaderSuspended instead of waiting
 	// expectsNoResponse means that the client has used acks=0, so it would not learn of input that a close discards.
 	expectsNoResponse atomic.Bool
 	isUploadRevoked   atomic.Bool // the read deadline applies despite expectsNoResponse
@@ -107,6 +118,9 @@ func (s *socket) waitForInput() error {
 		}
 	}
 	for {
+		if s.maySuspend && s.TrySuspendReader() {
+			return errReaderSuspended
+		}
 		err := s.WaitForInput()
 		if err == nil || !errors.Is(err, os.ErrDeadlineExceeded) || !s.expectsNoResponse.Load() || s.isUploadRevoked.Load() {
 			return err

@@ -2,7 +2,6 @@ package loop
 
 import (
 	"io"
-	"iter"
 	"net"
 	"os"
 	"sync"
@@ -29,6 +28,7 @@ const (
 	waitsForInput
 	waitsForSignal
 	leavesLoop
+	hasReturned
 )
 
 // socketInput is the state of a Socket's single reader.
@@ -41,10 +41,13 @@ type socketInput struct {
 	suspension    suspension // why nothing runs the coroutine
 
 	// These belong to whatever runs the coroutine.
-	isOnLoop  bool
-	turnBytes int
-	resume    func() (suspension, bool)
-	yield     func(suspension) bool // nil without a coroutine
+	isOnLoop     bool
+	turnBytes    int
+	read         func()
+	pool         *ReaderPool           // may be nil
+	coroutine    *coroutine            // nil while read is not running
+	yield        func(suspension) bool // nil without StartReader
+	isRestartDue bool                  // see TrySuspendReader
 
 	isUrgent      bool        // see ReadWithoutDelay
 	deadlineTimer *time.Timer // guarded by the socket's mutex
@@ -54,12 +57,21 @@ type socketInput struct {
 // StartReader runs read, which makes all further reads of s, as a coroutine. It starts on a new goroutine. Whenever it
 // has waited for input, it continues on the loop, before the tasks of a batch. It must therefore call LeaveLoop
 // before it blocks on anything else or computes for long.
-func (s *Socket) StartReader(read func()) {
-	s.input.resume, _ = iter.Pull(func(yield func(suspension) bool) {
-		s.input.yield = yield
-		read()
-	})
+func (s *Socket) StartReader(read func()) { s.StartPooledReader(nil, read) }
+
+// StartPooledReader is StartReader with the coroutines of pool.
+func (s *Socket) StartPooledReader(pool *ReaderPool, read func()) {
+	s.input.read, s.input.pool = read, pool
 	go s.runReader(false)
+}
+
+// TrySuspendReader reports whether WaitForInput would wait. The calling reader must then return instead, and is called
+// again when that wait would end.
+func (s *Socket) TrySuspendReader() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.input.isRestartDue = s.mustWaitForInput()
+	return s.input.isRestartDue
 }
 
 // LeaveLoop moves the calling reader to a goroutine until it next waits for input.
@@ -108,9 +120,15 @@ func (s *Socket) runReader(isOnLoop bool) {
 	in := &s.input
 	in.isOnLoop, in.turnBytes = isOnLoop, 0
 	for isSuspended := false; !isSuspended; {
-		reason, isAlive := in.resume()
-		if !isAlive {
-			return
+		if in.coroutine == nil {
+			in.coroutine, in.isRestartDue = in.pool.acquireCoroutine(s), false
+		}
+		reason, _ := in.coroutine.resume() // only releaseCoroutine ends it
+		if reason == hasReturned {
+			in.pool.releaseCoroutine(in.coroutine)
+			if in.coroutine, reason = nil, waitsForInput; !in.isRestartDue {
+				return
+			}
 		}
 		if reason == leavesLoop {
 			go s.runReader(false)
