@@ -196,6 +196,8 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 		AllowedHosts: []string{getHost(s.config.HTTPAddress), getHost(s.config.AdvertisedHTTPAddress)},
 		Memory:       budgets,
 	}
+	limits := s.getConnectionLimits()
+	kafkaConfig.Limits.MaxConnections, httpConfig.Limits.MaxConnections = limits.kafkaCount, limits.httpCount
 	if s.certificates != nil {
 		authenticator := auth.NewAuthenticator(n.GetCatalog)
 		go authenticator.Run(ctx, n.WatchTopology)
