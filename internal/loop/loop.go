@@ -21,6 +21,9 @@ type Loop interface {
 	// Go runs work off the loop, where it may block on the disk, and then runs done on the loop.
 	// work must not wait for other work or touch the loop's state.
 	Go(work, done func())
+	// RunParallel calls run for each index below taskCount, in any order and on up to threadCount threads, and returns
+	// when all calls have. It is called on the loop. run must not block or call the loop, except for its clocks.
+	RunParallel(taskCount, threadCount int, run func(index int))
 	// DeferInput runs a batch of tasks, and so a flush, once delay has passed. Until then, network input
 	// need not wake the loop, and under heavy input no task does. It is called on the loop, and may cancel the
 	// batch of an earlier call.

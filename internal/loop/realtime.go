@@ -19,6 +19,7 @@ type Realtime struct {
 	goroutines sync.WaitGroup
 	// idleWorkers hands work to a parked goroutine, whose stack has already grown.
 	idleWorkers chan job
+	helpers     helperPool
 
 	// These belong to the goroutine that runs the batch.
 	inputTime     time.Duration // the end of DeferInput, or 0
@@ -49,7 +50,7 @@ func NewRealtime() (*Realtime, error) {
 	l := &Realtime{
 		origin: time.Now().Add(-time.Second), flush: func() {}, poller: poller, idleWorkers: make(chan job), isInputWatched: true,
 	}
-	l.idle.L = &l.mutex
+	l.idle.L, l.helpers.wakeups = &l.mutex, make(chan struct{}, maxThreadCount)
 	poller.watchInput()
 	l.goroutines.Go(func() { poller.serveWakeups(l.handleWakeup) })
 	return l, nil
@@ -193,6 +194,7 @@ func (l *Realtime) Close() {
 	}
 	l.mutex.Unlock()
 	close(l.idleWorkers)
+	close(l.helpers.wakeups)
 	l.poller.stopWakeups()
 	l.goroutines.Wait()
 	l.poller.closeDescriptors()

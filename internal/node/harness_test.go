@@ -109,6 +109,7 @@ func (m *testMember) open() (err error) {
 	m.node, err = Open(Config{
 		ID: m.id, DataDirectory: "/", Seeds: testSeeds, MemoryLimitBytes: m.cluster.memoryBytes,
 		MaxClusterVersion: m.maxClusterVersion, Cluster: m.expectedCluster, HasAuthentication: m.cluster.hasAuthentication,
+		Experiments: Experiments{ShardCount: 2*int(m.id) - 1, ShardWorkPerThread: 1},
 		PeerAddress: fmt.Sprint(m.id), KafkaAddress: fmt.Sprint("kafka:", m.id), HTTPAddress: fmt.Sprint("http:", m.id),
 	}, Environment{Loop: nodeLoop, FS: m.fs, Network: m, Random: rand.New(rand.NewPCG(uint64(m.id), m.cluster.openCount)), Logger: slog.New(slog.DiscardHandler)})
 	return err

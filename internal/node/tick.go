@@ -73,12 +73,23 @@ func (n *Node) tick() {
 	n.process.EndVisit()
 }
 
-// finishBatch runs after each batch of tasks, so that all groups share frames and WAL writes. Each step of its loop
-// can give the others work. Output follows once none is left.
+// finishBatch runs after each batch of tasks, so that all groups share frames and WAL writes. A busy node collects
+// the replicas' work for a whole cycle, which gives its shards enough to run in parallel.
 func (n *Node) finishBatch() {
 	n.appends.ServeQueue()
-	for n.groups.HasDirtyGroups() || n.reads.HasWokenReads() || n.rounds.HasRoundWork() {
-		n.replicas.SettleGroups()
+	if n.batching.IsOutputDue() || n.replicas.IsInboxFull() {
+		n.settleReplicas()
+	}
+	n.routes.AnnounceChanges()
+	n.batching.StartOutput()
+	n.routes.PublishTopology()
+	n.process.ClearCachedTime()
+}
+
+// settleReplicas repeats its steps until none has work, because each can give the others some.
+func (n *Node) settleReplicas() {
+	for n.groups.HasShardWork() || n.reads.HasWokenReads() || n.rounds.HasRoundWork() {
+		n.replicas.RunShards()
 		n.appends.ServeQueue()
 		if n.rounds.HasRoundWork() {
 			n.rounds.StartRound()
@@ -86,8 +97,4 @@ func (n *Node) finishBatch() {
 		}
 		n.reads.ServeWokenReads()
 	}
-	n.routes.AnnounceChanges()
-	n.batching.StartOutput()
-	n.routes.PublishTopology()
-	n.process.ClearCachedTime()
 }

@@ -47,7 +47,7 @@ type Entry struct {
 	endPosition int // total size of the tail's entries through this one
 }
 
-// WALLocation is a result of Host.EndRecord, and the length that the writer from Host.BeginRecord had after some bytes.
+// WALLocation is a result of Host.EndRecord, and the position that the writer from Host.BeginRecord had after some bytes.
 type WALLocation struct {
 	Sequence uint64
 	End      int

@@ -98,7 +98,7 @@ func (g *Group) tickFollower(now time.Duration) {
 	f := &g.follower
 	if g.hasLiveLeader() {
 		if g.isHeartbeatOverdue() {
-			f.leaderLink.NeedsDelayProbe = true // Link.QueueDelay needs an outstanding request
+			f.leaderLink.RequestDelayProbe() // Link.QueueDelay needs an outstanding request
 		}
 		f.isCommitStale = f.isCommitStale || f.leaderLink.IsDelayed
 		// Until a leader commits in its own term, its commit index may lack acknowledged entries.
@@ -132,7 +132,7 @@ func (g *Group) handleLeaderMessage(from ids.Node, message *Message) {
 	}
 	switch message.Kind {
 	case MessageAppend:
-		f.leaderLink.NeedsDelayProbe = true
+		f.leaderLink.RequestDelayProbe()
 		g.handleAppend(message)
 	case MessageCheckpoint:
 		g.handleCheckpoint(message.Checkpoint)

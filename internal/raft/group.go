@@ -34,23 +34,22 @@ const (
 	maxDeferredMessages = 64
 )
 
-// Link is the state of one peer node, shared by all groups. Leaders set InflightBytes and NeedsRound, and
-// the host the rest.
+// Link is the state of one peer node, shared by all groups. Replicas change linkUsage, RequestRound sets
+// NeedsRound, and the host sets the rest.
 type Link struct {
 	IsAlive     bool
 	Incarnation ids.Incarnation
 	// Session changes when the peer restarts. Connection also changes when frames may have been lost.
-	Session       uint64
-	Connection    uint64
-	InflightBytes int
+	Session    uint64
+	Connection uint64
 	// Round is the latest read round that the peer has answered, and Epoch was its Host.GetEpoch then.
 	// A leader sets NeedsRound to have the host ask. See reads.go.
 	Round      uint64
 	Epoch      uint64
 	NeedsRound bool
 	// IsDelayed means that a round trip in the queue of the entries exceeds MaxInStepLag, so the commit index that
-	// arrives with them is too old. Whoever depends on it sets NeedsDelayProbe to have the host measure it.
-	IsDelayed, NeedsDelayProbe bool
+	// arrives with them is too old. Whoever depends on it calls RequestDelayProbe.
+	IsDelayed bool
 	// IsFull means that the peer drops records and checkpoints, because its WAL has no room.
 	IsFull bool
 	// TimeoutExtension is how much later than usual the peer's frames may be, because the processors are starved.
@@ -62,7 +61,7 @@ type Link struct {
 	// IsFailed means that the peer is stopping, or that its disk has failed or, with IsDiskFull, is full.
 	IsFailed, IsDiskFull bool
 
-	backlogTime time.Duration // when the next checkpoint or committed entries may be sent
+	linkUsage
 }
 
 // getGroupTimeout allows for a group's messages waiting behind entries, over several turns of both nodes.

@@ -25,7 +25,7 @@ func (g *Group) CheckInvariants() error {
 	)
 }
 
-// CountInflightBytes returns this replica's part of link.InflightBytes.
+// CountInflightBytes returns this replica's part of link.GetInflightBytes.
 func (g *Group) CountInflightBytes(link *Link) (byteCount int) {
 	if g.leader == nil {
 		return 0

@@ -67,7 +67,7 @@ func (g *Group) needsPreviousTerms(entries []Entry) bool {
 func (g *Group) saveEntry(w *wire.Writer, entry *Entry) {
 	if entry.compressed.encoded == nil {
 		entry.encode(w, false)
-		entry.Saved.End = len(w.Buffer)
+		entry.Saved.End = w.GetPosition()
 		return
 	}
 	entry.encode(w, g.dictionaries.saved.addCopy(entry.compressed.dictionary, g.host.GetOpenSequence()))

@@ -67,7 +67,7 @@ func (f *follower) isAlive() bool {
 }
 
 func (f *follower) setInflightBytes(bytes int) {
-	f.link.InflightBytes += bytes - f.inflightBytes
+	f.link.AddInflightBytes(bytes - f.inflightBytes)
 	f.inflightBytes = bytes
 }
 
@@ -163,7 +163,7 @@ func (g *Group) replicate(f *follower) {
 	}
 	for f.isReplicating && f.nextIndex <= g.GetLastIndex() && !g.skipFullFollower(f) {
 		// A full follower gets one entry at a time, or the whole window would be resent after each rejection.
-		if f.inflightBytes > 0 && (f.link.IsFull || f.inflightBytes >= maxFollowerInflightBytes || f.link.InflightBytes >= maxLinkInflightBytes) {
+		if f.inflightBytes > 0 && (f.link.IsFull || f.inflightBytes >= maxFollowerInflightBytes || f.link.GetInflightBytes() >= maxLinkInflightBytes) {
 			return
 		}
 		if f.nextIndex <= g.tail.baseIndex {
@@ -174,7 +174,7 @@ func (g *Group) replicate(f *follower) {
 			continue
 		}
 		isBacklog := f.nextIndex <= g.commit
-		if isBacklog && g.host.Now() < f.link.backlogTime && g.hasQuorumWithout(f) {
+		if isBacklog && g.host.Now() < f.link.getBacklogTime() && g.hasQuorumWithout(f) {
 			return
 		}
 		if f.matchIndex == f.nextIndex-1 {
@@ -191,11 +191,6 @@ func (g *Group) replicate(f *follower) {
 		}
 		g.sendAppend(f, entries[:count])
 	}
-}
-
-// chargeBacklog delays the next checkpoint or committed entries. A negative size is a credit.
-func (l *Link) chargeBacklog(now time.Duration, size int) {
-	l.backlogTime = min(max(l.backlogTime, now-backlogBurst)+time.Duration(size)*time.Second/backlogBytesPerSecond, now+time.Second)
 }
 
 // hasQuorumWithout reports whether the members other than f keep up with the commit index.
@@ -220,11 +215,11 @@ func (g *Group) sendCheckpoint(f *follower) {
 	if isHeldBack && f.status.LogStart >= g.status.LogStart && f.matchIndex >= g.committedMembership.Index {
 		f.lastFallOut = now
 	}
-	if !isCommittedMember || isHeldBack || f.link.IsFull || f.link.InflightBytes >= maxLinkInflightBytes {
+	if !isCommittedMember || isHeldBack || f.link.IsFull || f.link.GetInflightBytes() >= maxLinkInflightBytes {
 		f.startProbing(f.nextIndex)
 		return
 	}
-	if now < f.link.backlogTime {
+	if now < f.link.getBacklogTime() {
 		f.startProbing(f.nextIndex)
 		f.lastSend = now - probeInterval // the next tick asks again
 		return

@@ -248,31 +248,44 @@ func (r *Replica) GetProposedOffset() int64 { return r.proposedOffset }
 // GetWaiterCount returns the number of proposals without an outcome.
 func (r *Replica) GetWaiterCount() int { return len(r.waiters) }
 
-// ResolveWaiters completes the proposals that the commit index has decided. That holds for a former leader
-// too: its entry either commits under a successor or is replaced.
+// Completion is the outcome of a proposal that its completer has yet to receive.
+type Completion struct {
+	Completer Completer
+	Outcome   Outcome
+}
+
+// ResolveWaiters completes the proposals that the commit index has decided.
 func (r *Replica) ResolveWaiters() {
-	commit := r.consensus.GetCommitIndex()
-	for len(r.waiters) > 0 {
-		w := r.waiters[0]
-		term := r.consensus.GetTermAt(min(w.index, commit))
-		if w.index > commit && term <= w.term {
-			return
-		}
-		switch {
-		case w.index <= commit && term == w.term:
-		case term != 0 && w.isOwnEntry:
-			w.outcome = Outcome{Err: ErrNotLeader}
-		default:
-			w.outcome = Outcome{Err: ErrOutcomeUnknown}
-		}
-		r.waiters[0] = waiter{}
-		if len(r.waiters) == 1 {
-			r.waiters = r.waiters[:0] // keeps the capacity
-		} else {
-			r.waiters = r.waiters[1:]
-		}
-		w.completer.Complete(w.outcome)
+	for completion, isFound := r.TakeCompletion(); isFound; completion, isFound = r.TakeCompletion() {
+		completion.Completer.Complete(completion.Outcome)
 	}
+}
+
+// TakeCompletion removes the oldest proposal if the commit index has decided it. That holds for a former leader
+// too: its entry either commits under a successor or is replaced.
+func (r *Replica) TakeCompletion() (completion Completion, isFound bool) {
+	if len(r.waiters) == 0 {
+		return Completion{}, false
+	}
+	w, commit := r.waiters[0], r.consensus.GetCommitIndex()
+	term := r.consensus.GetTermAt(min(w.index, commit))
+	if w.index > commit && term <= w.term {
+		return Completion{}, false
+	}
+	switch {
+	case w.index <= commit && term == w.term:
+	case term != 0 && w.isOwnEntry:
+		w.outcome = Outcome{Err: ErrNotLeader}
+	default:
+		w.outcome = Outcome{Err: ErrOutcomeUnknown}
+	}
+	r.waiters[0] = waiter{}
+	if len(r.waiters) == 1 {
+		r.waiters = r.waiters[:0] // keeps the capacity
+	} else {
+		r.waiters = r.waiters[1:]
+	}
+	return Completion{w.completer, w.outcome}, true
 }
 
 // ExpireWaiters completes the proposals whose deadline is at or before now with ErrOutcomeUnknown.

@@ -10,7 +10,14 @@ import (
 var ErrMalformed = errors.New("malformed encoding")
 
 // Writer appends values to Buffer.
-type Writer struct{ Buffer []byte }
+type Writer struct {
+	Buffer []byte
+	// Origin is the position of Buffer's first byte, for an owner that joins several buffers.
+	Origin int
+}
+
+// GetPosition returns the position of the next byte.
+func (w *Writer) GetPosition() int { return w.Origin + len(w.Buffer) }
 
 // PutByte appends one byte.
 func (w *Writer) PutByte(value byte) { w.Buffer = append(w.Buffer, value) }

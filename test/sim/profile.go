@@ -45,6 +45,10 @@ type profile struct {
 	// minSparseHeartbeatInterval covers the failure detection of clusters with more than 65 nodes.
 	minSparseHeartbeatInterval time.Duration
 	evictsProducers            bool
+	// forcesShards makes the nodes use their shards as under a heavy load.
+	forcesShards bool
+	// usesThreads runs shards on goroutines, for the race detector. The run is then not deterministic.
+	usesThreads bool
 	// initialClusterVersion selects the formats that the nodes write until the upgrade is finalized. 0 is the newest.
 	initialClusterVersion version.Cluster
 
@@ -118,6 +122,7 @@ func drawProfile(random *rand.Rand) profile {
 	p.evictsProducers = random.IntN(3) == 0
 	p.alternatesDeferral = random.IntN(3) == 0
 	p.balancesEagerly = random.IntN(4) == 0
+	p.forcesShards = p.batchDelay > 0
 	// In a smaller cluster, nearly all nodes share a group.
 	if p.nodeCount >= 5 && p.topicCount == 1 {
 		p.minSparseHeartbeatInterval = 4 * time.Second

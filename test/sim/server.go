@@ -134,9 +134,11 @@ func (s *server) start() {
 	p.endpoint = &endpoint{process: p, seedNodes: map[string]ids.Node{}, connections: map[ids.Node]*connection{}, lastPeers: map[ids.Node]*endpoint{}}
 	s.config.MaxClusterVersion = c.drawMaxClusterVersion()
 	c.logEvent("node %d starts", s.config.ID)
+	seed := c.random.Uint64()
+	p.drawShards(rand.New(rand.NewPCG(seed, 1)))
 	var err error
 	p.node, err = node.Open(s.config, node.Environment{
-		Loop: p.loop, FS: s.disk, Network: p.endpoint, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), Logger: slog.New(&logHandler{server: s}),
+		Loop: p.loop, FS: s.disk, Network: p.endpoint, Random: rand.New(rand.NewPCG(seed, 0)), Logger: slog.New(&logHandler{server: s}),
 	})
 	s.diskUsage = s.disk.GetUsage()
 	s.process = p

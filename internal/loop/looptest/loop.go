@@ -2,6 +2,7 @@ package looptest
 
 import (
 	"math"
+	"sync"
 	"time"
 )
 
@@ -16,6 +17,11 @@ type Loop struct {
 	GetDoneDelay func() time.Duration
 	// GetBatchDelay, if set, gives the time that an idle loop collects tasks before it runs them.
 	GetBatchDelay func() time.Duration
+	// GetParallelOrder, if set, gives the permutation in which RunParallel runs its tasks.
+	GetParallelOrder func(taskCount int) []int
+	// UsesThreads makes RunParallel run each task on a goroutine, so that the race detector checks their isolation. A run
+	// is then no longer deterministic.
+	UsesThreads bool
 
 	scheduler    *Scheduler
 	flush        func()
@@ -82,6 +88,26 @@ func (l *Loop) Go(work, done func()) {
 			l.scheduler.After(getDelay(l.GetDoneDelay), func() { l.Post(done) })
 		}
 	})
+}
+
+// RunParallel implements loop.Loop.
+func (l *Loop) RunParallel(taskCount, _ int, run func(index int)) {
+	var order []int
+	if l.GetParallelOrder != nil {
+		order = l.GetParallelOrder(taskCount)
+	}
+	var running sync.WaitGroup
+	for index := range taskCount {
+		switch {
+		case l.UsesThreads:
+			running.Go(func() { run(index) })
+		case order != nil:
+			run(order[index])
+		default:
+			run(index)
+		}
+	}
+	running.Wait()
 }
 
 func getDelay(hook func() time.Duration) time.Duration {

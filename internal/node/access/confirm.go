@@ -106,7 +106,7 @@ func CanServeAsFollower(g *group.Group) bool {
 	if g.GetLeader() == ids.NoNode {
 		return false
 	}
-	g.GetLink(g.GetLeader()).NeedsDelayProbe = true
+	g.GetLink(g.GetLeader()).RequestDelayProbe()
 	return g.IsInStep()
 }
 
@@ -114,7 +114,7 @@ func CanServeAsFollower(g *group.Group) bool {
 func ListLaggingNodes(g *group.Group) (nodes []ids.Node) {
 	g.VisitProgress(func(progress raft.Progress) {
 		link := g.GetLink(progress.Member.Node)
-		if link.NeedsDelayProbe = true; link.IsDelayed || !progress.IsInStep {
+		if link.RequestDelayProbe(); link.IsDelayed || !progress.IsInStep {
 			nodes = append(nodes, progress.Member.Node)
 		}
 	})
@@ -158,21 +158,34 @@ func (v *Verifier) ConfirmLeader(id ids.Group, done func(*group.Group, error)) {
 	v.ConfirmAccess(id, Linearizable, NoTerm, done)
 }
 
+// HasDecidedConfirmation reports whether ResolveConfirmations would answer a read. The replica's shard may call it.
+func (v *Verifier) HasDecidedConfirmation(g *group.Group) bool {
+	isDecided, _ := v.checkFirstConfirmation(g)
+	return isDecided
+}
+
+// checkFirstConfirmation returns the result of the replica's oldest confirmation, if it has one by now.
+func (v *Verifier) checkFirstConfirmation(g *group.Group) (isDecided bool, err error) {
+	confirmations := getState(g).confirmations
+	if len(confirmations) == 0 {
+		return false, nil
+	}
+	switch first := &confirmations[0]; {
+	case g.IsClosed || g.GetRole() != raft.Leader || g.GetTerm() != first.term:
+		return true, nodeerr.ErrNotLeader
+	case first.round <= v.Rounds.GetStartedRound() && g.IsEstablishedLeader() &&
+		g.ConfirmRound(v.Rounds.GetStartedRound()) >= first.round:
+		return true, nil
+	case v.Now() >= first.deadline:
+		return true, nodeerr.ErrUnavailable
+	}
+	return false, nil
+}
+
 func (v *Verifier) ResolveConfirmations(g *group.Group) {
 	state := getState(g)
-	for len(state.confirmations) > 0 {
+	for isDecided, err := v.checkFirstConfirmation(g); isDecided; isDecided, err = v.checkFirstConfirmation(g) {
 		first := state.confirmations[0]
-		var err error
-		switch {
-		case g.IsClosed || g.GetRole() != raft.Leader || g.GetTerm() != first.term:
-			err = nodeerr.ErrNotLeader
-		case first.round <= v.Rounds.GetStartedRound() && g.IsEstablishedLeader() &&
-			g.ConfirmRound(v.Rounds.GetStartedRound()) >= first.round:
-		case v.Now() >= first.deadline:
-			err = nodeerr.ErrUnavailable
-		default:
-			return
-		}
 		state.confirmations[0] = confirmation{}
 		if len(state.confirmations) == 1 {
 			state.confirmations = state.confirmations[:0] // keeps the capacity

@@ -110,11 +110,19 @@ func (c *Controller) MarkIfOverdue(g *group.Group) {
 
 // CountUncommittedBytes replaces the charges of IssueTicket by what is still uncommitted.
 func (c *Controller) CountUncommittedBytes(g *group.Group) {
+	c.AddUncommittedBytes(c.RecountUncommittedBytes(g))
+}
+
+// AddUncommittedBytes takes the results of RecountUncommittedBytes.
+func (c *Controller) AddUncommittedBytes(addedBytes int) { c.uncommittedBytes += addedBytes }
+
+// RecountUncommittedBytes is the part of CountUncommittedBytes that the replica's shard may call.
+func (c *Controller) RecountUncommittedBytes(g *group.Group) (addedBytes int) {
 	state := getState(g)
 	size := 0
 	if g.LedTerm != 0 {
 		size = g.GetUncommittedBytes()
 	}
-	c.uncommittedBytes += size - state.uncommittedBytes
-	state.uncommittedBytes = size
+	addedBytes, state.uncommittedBytes = size-state.uncommittedBytes, size
+	return addedBytes
 }

@@ -199,6 +199,11 @@ func (s *Service) scheduleWakeup(delay time.Duration) {
 	}
 }
 
+// MayReleaseAppends reports whether ReleaseHeldAppends has an append to attempt. The replica's shard may call it.
+func (s *Service) MayReleaseAppends(g *group.Group) bool {
+	return s.HasParkedAppends(g) || s.HasHeldAppends(g) && !g.CanPropose()
+}
+
 // ReleaseHeldAppends follows a change of the group's state.
 func (s *Service) ReleaseHeldAppends(g *group.Group) {
 	state := getState(g)

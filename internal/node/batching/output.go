@@ -52,10 +52,15 @@ func (b *Pacer) getOutputDeadline() time.Duration {
 	return b.cycleStart + b.interval
 }
 
+// IsBusy reports that the node works in cycles.
+func (b *Pacer) IsBusy() bool { return b.isBusy && !b.IsStopped() }
+
+// IsOutputDue reports that this batch of tasks ends a cycle. Otherwise a later batch will.
+func (b *Pacer) IsOutputDue() bool { return !b.IsBusy() || b.Now() >= b.getOutputDeadline() }
+
 // StartOutput starts the WAL write and sends the frames, if they are due.
 func (b *Pacer) StartOutput() {
-	isPaced := b.isBusy && !b.IsStopped()
-	isDue := !isPaced || b.Now() >= b.getOutputDeadline()
+	isDue := b.IsOutputDue()
 	if isDue {
 		b.outputTime = b.Now()
 		if !b.WAL.IsWriting() {
@@ -66,7 +71,7 @@ func (b *Pacer) StartOutput() {
 		}
 	}
 	b.Peers.SendFrames(isDue)
-	if deadline := b.getOutputDeadline(); isPaced && deadline != b.inputTime {
+	if deadline := b.getOutputDeadline(); b.IsBusy() && deadline != b.inputTime {
 		b.inputTime = deadline
 		b.Loop.DeferInput(deadline - b.Loop.Now())
 	}

@@ -24,26 +24,40 @@ type Dependencies struct {
 
 // WAL is implemented by walwriter.Writer.
 type WAL interface {
+	RecordWriter
 	AddBaseBytes(byteCount int64)
-	AddOmittedBytes(byteCount int)
 	AddStalledBytes(byteCount int64)
-	AddSyncWaiter(waiter walwriter.SyncWaiter)
-	BeginRecord(kind byte, id uint64) *wire.Writer
-	EndRecord(isLazy bool) (size int)
 	GetOpenPin() walwriter.Pin
 	GetOpenSequence() uint64
 	GetPosition() int64
 	GetSyncedSequence() uint64
 	GetTargetBytes() int64
+	MergePart(part *walwriter.Part)
+	OpenPart(part *walwriter.Part)
+}
+
+// RecordWriter is implemented by walwriter.Writer and walwriter.Part.
+type RecordWriter interface {
+	AddOmittedBytes(byteCount int)
+	AddSyncWaiter(waiter walwriter.SyncWaiter)
+	BeginRecord(kind byte, id uint64) *wire.Writer
+	EndRecord(isLazy bool) (size int)
 }
 
 // Peers is implemented by peers.Table.
 type Peers interface {
+	MessageSender
 	ClearSharedGroups()
-	EnsurePeer(id ids.Node) *peers.Peer
 	GetAppendTime() time.Time
 	GetTimeBounds() peers.TimeBounds
 	MarkSharedGroup(id ids.Node)
+	MergeShardOutbox(outbox *peers.ShardOutbox)
+	OpenShardOutbox(outbox *peers.ShardOutbox)
+}
+
+// MessageSender is implemented by peers.Table and peers.ShardOutbox.
+type MessageSender interface {
+	EnsurePeer(id ids.Node) *peers.Peer
 	SendRaftMessage(id ids.Group, to ids.Node, message *raft.Message)
 }
 

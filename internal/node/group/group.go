@@ -16,16 +16,19 @@ type Table struct {
 	newerConfigs sync.Map // by ids.Group, the *controller.TopicConfig of a log that is ahead of the catalog
 	published    sync.Map // by ids.Group, the *replica.Replica of each of groups; for PrepareDraft only
 
-	groups      map[ids.Group]*Group
-	groupList   []*Group // in a deterministic order
-	dirtyGroups []*Group
-	takenCount  int // of dirtyGroups
+	groups    map[ids.Group]*Group
+	groupList []*Group // in a deterministic order
+
+	shards                       []*Shard
+	scheduledShards, spareShards []*Shard
+	workCount                    int // of scheduledShards
 }
 
 // Init must precede any other call.
 func (t *Table) Init(context *process.Context, dependencies Dependencies) {
 	t.Context, t.Dependencies = context, dependencies
 	t.groups = map[ids.Group]*Group{}
+	t.createShards()
 }
 
 // ListGroups returns the replicas in a deterministic order. The caller does not modify the slice.

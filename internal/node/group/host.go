@@ -11,6 +11,8 @@ import (
 	"pacelog/internal/wire"
 )
 
+// The methods of replica.Host may run on the thread of the replica's shard. They change the node only through the Shard.
+
 func (g *Group) Now() time.Duration { return g.table.Now() }
 
 func (g *Group) GetWallTime() time.Time { return g.table.Peers.GetTimeBounds().Latest }
@@ -18,43 +20,47 @@ func (g *Group) GetWallTime() time.Time { return g.table.Peers.GetTimeBounds().L
 func (g *Group) GetAppendTime() time.Time { return g.table.Peers.GetAppendTime() }
 
 func (g *Group) GetJitter(limit time.Duration) time.Duration {
-	return time.Duration(g.table.Random.Int64N(int64(limit)))
+	return time.Duration(g.getShard().output.random.Int64N(int64(limit)))
 }
 
-func (g *Group) GetLink(node ids.Node) *raft.Link { return &g.table.Peers.EnsurePeer(node).Link }
+func (g *Group) GetLink(node ids.Node) *raft.Link {
+	return &g.getShard().output.peers.EnsurePeer(node).Link
+}
 
 func (g *Group) GetElectionPriority() raft.ElectionPriority {
 	return g.table.Health.GetElectionPriority()
 }
 
 func (g *Group) Send(to ids.Node, message *raft.Message) {
-	g.table.Peers.SendRaftMessage(g.ID, to, message)
+	g.getShard().output.peers.SendRaftMessage(g.ID, to, message)
 }
 
 func (g *Group) BeginRecord() *wire.Writer {
-	return g.table.WAL.BeginRecord(walwriter.RecordRaft, uint64(g.ID))
+	return g.getShard().output.wal.BeginRecord(walwriter.RecordRaft, uint64(g.ID))
 }
 
 func (g *Group) EndRecord(isLazy bool) uint64 {
-	g.table.WAL.EndRecord(isLazy)
-	g.table.NoteActivity()
+	s := g.getShard()
+	s.output.wal.EndRecord(isLazy)
+	s.noteActivity()
 	return g.WaitForSync()
 }
 
 func (g *Group) GetOpenSequence() uint64 { return g.table.WAL.GetOpenSequence() }
 
-func (g *Group) AddOmittedBytes(byteCount int) { g.table.WAL.AddOmittedBytes(byteCount) }
+func (g *Group) AddOmittedBytes(byteCount int) { g.getShard().output.wal.AddOmittedBytes(byteCount) }
 
 func (g *Group) RequestFlush() {
 	if !g.isDirty {
-		g.isDirty = true
-		g.table.dirtyGroups = append(g.table.dirtyGroups, g)
+		s := g.getShard()
+		g.isDirty, s.dirtyGroups = true, append(s.dirtyGroups, g)
+		s.AddWork(1)
 	}
 }
 
 func (g *Group) GetEpoch() uint64 { return g.table.Rounds.GetEpoch() }
 
-func (g *Group) AdvanceEpoch() { g.table.Rounds.AdvanceEpoch() }
+func (g *Group) AdvanceEpoch() { g.getShard().advanceEpoch() }
 
 func (g *Group) CanFillDisk() bool { return g.ID != ids.MetadataGroup }
 

@@ -23,11 +23,11 @@ func (t *Table) CheckInvariants(walBaseBytes int64) error {
 	)
 }
 
-// CheckLinkInvariants compares link.InflightBytes with the followers of all leaders.
+// CheckLinkInvariants compares link.GetInflightBytes with the followers of all leaders.
 func (t *Table) CheckLinkInvariants(link *raft.Link) error {
 	inflightBytes := 0
 	for _, g := range t.groupList {
 		inflightBytes += g.CountInflightBytes(link)
 	}
-	return invariant.CheckTotal("Link.InflightBytes", link.InflightBytes, inflightBytes)
+	return invariant.CheckTotal("Link.InflightBytes", link.GetInflightBytes(), inflightBytes)
 }

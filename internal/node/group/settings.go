@@ -86,9 +86,12 @@ func (g *Group) selectSettings(catalogConfig *controller.TopicConfig) {
 	}
 }
 
+// HasNewSettings reports whether RefreshSettings has something to do.
+func (g *Group) HasNewSettings() bool { return g.getStoredSettings() != g.settings.encoded }
+
 // RefreshSettings follows the settings in the group's log.
 func (g *Group) RefreshSettings() {
-	if g.getStoredSettings() != g.settings.encoded {
+	if g.HasNewSettings() {
 		g.selectSettings(g.settings.catalogConfig)
 	}
 }

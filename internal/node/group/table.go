@@ -56,18 +56,6 @@ func (t *Table) UnregisterAllGroups() {
 	t.groupList = nil
 }
 
-func (t *Table) HasDirtyGroups() bool { return len(t.dirtyGroups) > 0 }
-
-// TakeDirtyGroup returns the replicas in the order of their RequestFlush, and then nil.
-func (t *Table) TakeDirtyGroup() *Group {
-	if t.takenCount == len(t.dirtyGroups) {
-		t.dirtyGroups, t.takenCount = t.dirtyGroups[:0], 0
-		return nil
-	}
-	t.takenCount++
-	return t.dirtyGroups[t.takenCount-1]
-}
-
 func (t *Table) RegisterGroup(g *Group) {
 	t.groups[g.ID] = g
 	t.published.Store(g.ID, g.Replica)

@@ -11,15 +11,16 @@ import (
 func TestDirtyGroupsAreTakenOnceInOrder(t *testing.T) {
 	f := componenttest.NewFixture(t)
 	first, second := f.AddFollower(), f.AddFollower()
-	for g := f.Groups.TakeDirtyGroup(); g != nil; g = f.Groups.TakeDirtyGroup() {
+	shard := f.Groups.GetShard(first.ID)
+	for g := shard.TakeDirtyGroup(); g != nil; g = shard.TakeDirtyGroup() {
 		g.FlushConsensus()
 	}
 	second.RequestFlush()
 	first.RequestFlush()
 	second.RequestFlush()
-	require.Same(t, second, f.Groups.TakeDirtyGroup())
-	require.Same(t, first, f.Groups.TakeDirtyGroup())
-	require.Nil(t, f.Groups.TakeDirtyGroup())
+	require.Same(t, second, shard.TakeDirtyGroup())
+	require.Same(t, first, shard.TakeDirtyGroup())
+	require.Nil(t, shard.TakeDirtyGroup())
 }
 
 func TestOnlyALeaderReportsALogEndAcrossAGap(t *testing.T) {
@@ -32,6 +33,6 @@ func TestLeakedInflightBytesViolateTheInvariants(t *testing.T) {
 	f := componenttest.NewFixture(t)
 	link := f.AddLeader(1).GetLink(2)
 	require.NoError(t, f.Groups.CheckLinkInvariants(link))
-	link.InflightBytes++
+	link.AddInflightBytes(1)
 	require.EqualError(t, f.Groups.CheckLinkInvariants(link), "Link.InflightBytes is 1, but its parts add up to 0")
 }

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"pacelog/internal/ids"
 	"pacelog/internal/node/walwriter"
 	"pacelog/internal/wire"
 )
@@ -9,7 +10,11 @@ func (g *Group) WaitForSync() uint64 {
 	t := g.table
 	if g.waitingSequence != t.WAL.GetOpenSequence() {
 		g.waitingSequence = t.WAL.GetOpenSequence()
-		t.WAL.AddSyncWaiter(g)
+		if g.ID == ids.MetadataGroup { // all shards read that replica, so only the loop changes it
+			t.WAL.AddSyncWaiter(g)
+		} else {
+			g.getShard().addSyncWaiter(g, g.waitingSequence)
+		}
 	}
 	return t.WAL.GetOpenSequence()
 }

@@ -61,7 +61,7 @@ func (s *Supervisor) describeLeadership(g *group.Group) leadership.Group {
 			described.FullInStep = append(described.FullInStep, node)
 		}
 		if link := g.GetLink(node); link.QueueDelay > maxBalanceRoundTrip {
-			link.NeedsDelayProbe = true // an idle link keeps its last sample
+			link.RequestDelayProbe() // an idle link keeps its last sample
 			described.DistantInStep = append(described.DistantInStep, node)
 		}
 	}

@@ -132,18 +132,28 @@ func (t *Table) transmitFrame(to ids.Node, lane transport.Lane, parts ...[]byte)
 }
 
 func (t *Table) SendRaftMessage(id ids.Group, to ids.Node, message *raft.Message) {
-	lane := transport.Live
-	if message.Kind.IsElection() || message.IsUrgent {
-		lane = transport.Control
-	}
 	if p := t.EnsurePeer(to); p.HasAcceptedBoot {
-		p.raftExpiry = t.Now() + inactivityTimeout
-		t.activatePeer(p)
-		w := t.OpenOutbox(p, lane)
-		w.PutByte(MessageRaft)
-		w.PutUint(uint64(id))
-		message.Encode(w)
+		encodeRaftMessage(t.openRaftOutbox(p, selectLane(message)), id, message)
 	}
+}
+
+func (t *Table) openRaftOutbox(p *Peer, lane transport.Lane) *wire.Writer {
+	p.raftExpiry = t.Now() + inactivityTimeout
+	t.activatePeer(p)
+	return t.OpenOutbox(p, lane)
+}
+
+func selectLane(message *raft.Message) transport.Lane {
+	if message.Kind.IsElection() || message.IsUrgent {
+		return transport.Control
+	}
+	return transport.Live
+}
+
+func encodeRaftMessage(w *wire.Writer, id ids.Group, message *raft.Message) {
+	w.PutByte(MessageRaft)
+	w.PutUint(uint64(id))
+	message.Encode(w)
 }
 
 // HandleConnect implements transport.Handler.

@@ -85,9 +85,10 @@ type Peer struct {
 func (t *Table) EnsurePeer(id ids.Node) *Peer {
 	p := t.peers[id]
 	if p == nil {
-		p = &Peer{
-			ID: id, DownSince: t.Now(), interval: SlowHeartbeatInterval, sentInterval: fastHeartbeatInterval,
-			Attachments: Registry.NewSet(),
+		if reserved, isReserved := t.reservedPeers.LoadAndDelete(id); isReserved {
+			p = reserved.(*Peer)
+		} else {
+			p = t.newPeer(id)
 		}
 		t.peers[id] = p
 		if id != t.Config.ID {
@@ -97,6 +98,13 @@ func (t *Table) EnsurePeer(id ids.Node) *Peer {
 		}
 	}
 	return p
+}
+
+func (t *Table) newPeer(id ids.Node) *Peer {
+	return &Peer{
+		ID: id, DownSince: t.Now(), interval: SlowHeartbeatInterval, sentInterval: fastHeartbeatInterval,
+		Attachments: Registry.NewSet(),
+	}
 }
 
 func (t *Table) updateLiveness(p *Peer) {

@@ -3,6 +3,7 @@
 package peers
 
 import (
+	"sync"
 	"time"
 
 	"pacelog/internal/ids"
@@ -34,6 +35,7 @@ type Table struct {
 
 	peers            map[ids.Node]*Peer
 	peerList         []*Peer
+	reservedPeers    sync.Map // by ids.Node, the *Peer that an unmerged ShardOutbox has created
 	sendQueue        []*Peer
 	minRoundTrip     time.Duration // see TakeMinRoundTrip
 	networkStartTime time.Duration // 0 until this boot is durable

@@ -52,6 +52,10 @@ type Experiments struct {
 	// MinSparseHeartbeatInterval, in whole seconds, gives a small cluster the heartbeats and probes of a large one. It
 	// saves few frames there. Only the simulator sets it; see journal/cluster-size.md.
 	MinSparseHeartbeatInterval time.Duration `json:"-"`
+	// ShardCount replaces the number that follows from the cores, and ShardWorkPerThread the work for which another thread
+	// is woken. They gain nothing. Only tests set them, to run shards in parallel at any load; see journal/shards.md.
+	ShardCount         int `json:"shard_count"`
+	ShardWorkPerThread int `json:"shard_work_per_thread"`
 	// DisableCompression stores raw blocks. It saves the CPU of compression and multiplies disk and
 	// catch-up bytes by the compression ratio; see journal/block-compression.md.
 	DisableCompression bool `json:"disable_compression"`

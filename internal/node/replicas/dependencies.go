@@ -103,16 +103,19 @@ type Peers interface {
 // Batching is implemented by batching.Pacer.
 type Batching interface {
 	CountMessage(kind raft.MessageKind)
+	IsBusy() bool
 }
 
 // Groups is implemented by group.Table.
 type Groups interface {
+	ShardGroups
 	DecodeGroup(base walwriter.Record) (*group.Group, error)
-	FindGroup(id ids.Group) *group.Group
+	GetShard(id ids.Group) *group.Shard
 	ListGroups() []*group.Group
+	ListShards() []*group.Shard
 	NewGroup(id ids.Group, storeID uint64, build func(replica.Host) (*replica.Replica, error)) (*group.Group, error)
 	RegisterGroup(g *group.Group)
-	TakeDirtyGroup() *group.Group
+	RunShards(run func(*group.Shard)) []*group.Shard
 	UnregisterAllGroups()
 	UnregisterGroup(g *group.Group)
 }
@@ -124,6 +127,7 @@ type Routes interface {
 
 // Rollback is implemented by rollback.Detector.
 type Rollback interface {
+	ShardRollback
 	AdvanceVerification(g *group.Group) bool
 	HasUnsavedPositions() bool
 	IsConfirmedBy(membership *raft.Membership) bool
@@ -147,6 +151,7 @@ type Stores interface {
 
 // Flusher is implemented by flush.Flusher.
 type Flusher interface {
+	ShardFlusher
 	EndSync(g *group.Group)
 	GetFlushPressure() float64
 	GetUnsyncedBytes() int64
@@ -159,6 +164,7 @@ type Flusher interface {
 
 // Compactor is implemented by compactor.Runner.
 type Compactor interface {
+	ShardCompactor
 	MustDropRecords(g *group.Group) bool
 	StartNextCompaction(survey *compactor.Survey)
 	SurveyCompaction(g *group.Group, survey *compactor.Survey)
@@ -166,23 +172,26 @@ type Compactor interface {
 
 // Health is implemented by health.Monitor.
 type Health interface {
-	CanSaveAsFollower() bool
-	LimitFollowerEntries(entries []raft.Entry) []raft.Entry
+	ShardHealth
 }
 
 // Access is implemented by access.Verifier.
 type Access interface {
+	ShardAccess
 	ResolveConfirmations(g *group.Group)
 }
 
 // Admission is implemented by admission.Controller.
 type Admission interface {
+	ShardAdmission
+	AddUncommittedBytes(addedBytes int)
 	CountUncommittedBytes(g *group.Group)
 	MarkIfOverdue(g *group.Group)
 }
 
 // Appends is implemented by appends.Service.
 type Appends interface {
+	ShardAppends
 	ExpireAppends(g *group.Group)
 	HasParkedAppends(g *group.Group) bool
 	ReleaseHeldAppends(g *group.Group)
@@ -190,6 +199,7 @@ type Appends interface {
 
 // Reads is implemented by reads.Service.
 type Reads interface {
+	ShardReads
 	DropFinishedReads(g *group.Group)
 	WakeReaders(g *group.Group)
 }

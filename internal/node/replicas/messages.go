@@ -9,17 +9,37 @@ import (
 	"pacelog/internal/wire"
 )
 
-// ReceiveRaftMessage consumes one consensus message of a frame.
+// maxInboxBytes is the size of the queued messages from which they do not wait for the end of a cycle.
+const maxInboxBytes = 1 << 20
+
+// ReceiveRaftMessage consumes one consensus message of a frame, which a busy node queues for its shard.
 func (d *Driver) ReceiveRaftMessage(p *peers.Peer, r *wire.Reader) {
 	id := ids.Group(r.GetUint())
-	d.decoded.Decode(r)
-	if r.Err == nil {
-		d.Batching.CountMessage(d.decoded.Kind)
-		d.handleRaftMessage(p, id, &d.decoded)
+	body := r.Buffer
+	if d.decoded.Decode(r); r.Err != nil {
+		return
 	}
+	d.Batching.CountMessage(d.decoded.Kind)
+	if !d.shouldQueueMessage(id) {
+		d.handleMessage(p, id, &d.decoded)
+		return
+	}
+	w, body := d.workers[d.Groups.GetShard(id).Index], body[:len(body)-len(r.Buffer)]
+	w.inbox = append(w.inbox, queuedMessage{p, p.BootID, id, body})
+	w.shard.AddWork(max(1, len(d.decoded.Entries)))
+	d.inboxBytes += len(body)
 }
 
-func (d *Driver) handleRaftMessage(p *peers.Peer, id ids.Group, message *raft.Message) {
+// shouldQueueMessage is false for the metadata group, because all shards read that replica.
+func (d *Driver) shouldQueueMessage(id ids.Group) bool {
+	return id != ids.MetadataGroup && (d.inboxBytes > 0 || d.Batching.IsBusy() || d.Config.Experiments.ShardWorkPerThread > 0)
+}
+
+// IsInboxFull reports that RunShards must not be delayed.
+func (d *Driver) IsInboxFull() bool { return d.inboxBytes >= maxInboxBytes }
+
+// handleMessage runs on the loop.
+func (d *Driver) handleMessage(p *peers.Peer, id ids.Group, message *raft.Message) {
 	g := d.Groups.FindGroup(id)
 	if g == nil || g.GetSelf().ID < message.To {
 		g = d.handleMessageForMissingReplica(p, id, message)
@@ -45,12 +65,16 @@ func (d *Driver) handleRaftMessage(p *peers.Peer, id ids.Group, message *raft.Me
 	if d.Compactor.MustDropRecords(g) && replica.HasRecords(message.Entries) {
 		return
 	}
-	message.Entries = d.Health.LimitFollowerEntries(message.Entries)
 	commit := g.GetCommitIndex()
-	g.Step(p.ID, message)
+	stepMessage(g, p, message, d.Health)
 	if message.Checkpoint != nil && g.GetCommitIndex() != commit {
 		d.Counters.CheckpointInstallCount++
 	}
+}
+
+func stepMessage(g *group.Group, from *peers.Peer, message *raft.Message, health ShardHealth) {
+	message.Entries = health.LimitFollowerEntries(message.Entries)
+	g.Step(from.ID, message)
 	g.RequestFlush()
 }
 

@@ -17,14 +17,21 @@ type Driver struct {
 	removalSequence   uint64 // the WAL write with the latest removal
 	placedCount       int    // groups whose voters should include this node
 	decoded           raft.Message
+	workers           []*shardWorker // by the index of their shard
+	inboxBytes        int            // of all workers
 	tombstones        map[ids.Group]raft.ReplicaID
 	tailBytes         int
 	isGroupTickPosted bool
 }
 
-// Init must precede any other call.
+// Init must precede any other call, and follow that of Groups.
 func (d *Driver) Init(context *process.Context, dependencies Dependencies) {
 	d.Context, d.Dependencies = context, dependencies
+	for _, shard := range d.Groups.ListShards() {
+		d.workers = append(d.workers, &shardWorker{
+			ShardDependencies: d.getShardDependencies(), shard: shard, deferredGroups: map[ids.Group]bool{},
+		})
+	}
 }
 
 // groupState is this package's state for one replica.

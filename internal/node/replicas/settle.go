@@ -4,17 +4,47 @@ import (
 	"pacelog/internal/node/group"
 )
 
-// SettleGroups settles each replica that has called RequestFlush.
-func (d *Driver) SettleGroups() {
-	for g := d.Groups.TakeDirtyGroup(); g != nil; g = d.Groups.TakeDirtyGroup() {
-		d.settleChanges(g)
+// RunShards gives the replicas their queued messages and syncs, and settles each that has called RequestFlush. That can
+// leave new work for the shards.
+func (d *Driver) RunShards() {
+	d.inboxBytes = 0
+	shards := d.Groups.RunShards(func(shard *group.Shard) { d.workers[shard.Index].runShard() })
+	// All outcomes that the shards have taken are delivered before the loop decides later ones.
+	for _, shard := range shards {
+		result := &d.workers[shard.Index].result
+		d.Admission.AddUncommittedBytes(result.uncommittedBytes)
+		for _, completion := range result.completions {
+			completion.Completer.Complete(completion.Outcome)
+		}
+		result.uncommittedBytes, result.completions = 0, resetSlice(result.completions)
+	}
+	for _, shard := range shards {
+		d.finishShard(&d.workers[shard.Index].result)
 	}
 }
 
-// settleChanges acts on everything that happened to the replica during a batch of tasks. Commits are answered first,
+// finishShard does what a shard has left to the loop.
+func (d *Driver) finishShard(result *shardResult) {
+	for _, g := range result.changedGroups {
+		d.notifyComponents(g)
+	}
+	for index := range result.messages {
+		if queued := &result.messages[index]; queued.isCurrent() && !d.IsStopped() {
+			queued.decodeBody(&d.decoded)
+			d.handleMessage(queued.peer, queued.groupID, &d.decoded)
+		}
+	}
+	for _, g := range result.unsettledGroups {
+		d.settleGroup(g)
+	}
+	result.changedGroups, result.messages = resetSlice(result.changedGroups), resetSlice(result.messages)
+	result.unsettledGroups = resetSlice(result.unsettledGroups)
+}
+
+// settleGroup acts on everything that happened to the replica during a batch of tasks. Commits are answered first,
 // because they make room for held appends, whose entries then leave with the same messages.
-func (d *Driver) settleChanges(g *group.Group) {
-	state := getState(g)
+// A step that is added here also needs its condition in shardWorker.trySettleGroup.
+func (d *Driver) settleGroup(g *group.Group) {
 	if g.IsClosed {
 		return
 	}
@@ -27,8 +57,13 @@ func (d *Driver) settleChanges(g *group.Group) {
 	d.Admission.CountUncommittedBytes(g)
 	d.Appends.ReleaseHeldAppends(g)
 	g.FlushConsensus()
+	d.notifyComponents(g)
+}
+
+// notifyComponents serves what has waited for a confirmation or for new records.
+func (d *Driver) notifyComponents(g *group.Group) {
 	d.Access.ResolveConfirmations(g)
-	if g.GetState().NextOffset != state.settledOffset {
+	if state := getState(g); g.GetState().NextOffset != state.settledOffset {
 		state.settledOffset = g.GetState().NextOffset
 		d.Reads.WakeReaders(g)
 		d.Flusher.ScheduleFlush(g)

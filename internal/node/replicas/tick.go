@@ -22,6 +22,7 @@ func (d *Driver) PostGroupTick() {
 
 func (d *Driver) TickGroups() {
 	d.isGroupTickPosted = false
+	d.RunShards() // a timeout must not overtake a message that has arrived
 	maxTailBytes := min(maxGroupTailBytes, d.Limits.TailBytes)
 	if d.tailBytes > d.Limits.TailBytes && len(d.Groups.ListGroups()) > 0 {
 		maxTailBytes = 2 * d.Limits.TailBytes / len(d.Groups.ListGroups())

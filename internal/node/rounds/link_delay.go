@@ -42,8 +42,8 @@ func (t *Tracker) TickLinkDelays() {
 			continue
 		}
 		t.settleProbes(p)
-		if (link.NeedsDelayProbe || link.IsDelayed || len(state.probes) > 0) && t.Now() >= state.nextProbeTime {
-			link.NeedsDelayProbe, link.NeedsRound = false, true
+		if t.Now() >= state.nextProbeTime && (link.TakeDelayProbeRequest() || link.IsDelayed || len(state.probes) > 0) {
+			link.NeedsRound = true
 			state.probes = append(state.probes, delayProbe{t.RequestRound(), t.Now()})
 			state.nextProbeTime = t.Now() + delayProbeInterval
 		}

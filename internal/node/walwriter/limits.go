@@ -95,7 +95,7 @@ func (w *Writer) GetLiveBytes() int64 { return w.position - w.oldestPin.Position
 
 // GetQueuedBytes counts entries as uncompressed, because they take that much memory.
 func (w *Writer) GetQueuedBytes() int {
-	return len(w.open.Buffer) + w.omitted.open + len(w.writing) + w.omitted.writing
+	return len(w.open.Buffer) + w.omitted.open + int(w.partBytes.Load()) + len(w.writing) + w.omitted.writing
 }
 
 func (w *Writer) GetOpenBytes() int { return len(w.open.Buffer) }

@@ -29,16 +29,25 @@ const (
 )
 
 func (w *Writer) BeginRecord(kind byte, id uint64) *wire.Writer {
-	w.recordStart = len(w.open.Buffer)
-	w.open.Buffer = append(w.open.Buffer, 0, 0, 0, 0, kind)
-	w.open.PutUint(id)
+	w.recordStart = beginRecord(&w.open, kind, id)
 	return &w.open
 }
 
 func (w *Writer) EndRecord(isLazy bool) (size int) {
-	size = len(w.open.Buffer) - w.recordStart
-	binary.LittleEndian.PutUint32(w.open.Buffer[w.recordStart:], uint32(size-4))
 	w.isNeeded = w.isNeeded || !isLazy
+	return endRecord(&w.open, w.recordStart)
+}
+
+func beginRecord(records *wire.Writer, kind byte, id uint64) (start int) {
+	start = len(records.Buffer)
+	records.Buffer = append(records.Buffer, 0, 0, 0, 0, kind)
+	records.PutUint(id)
+	return start
+}
+
+func endRecord(records *wire.Writer, start int) (size int) {
+	size = len(records.Buffer) - start
+	binary.LittleEndian.PutUint32(records.Buffer[start:], uint32(size-4))
 	return size
 }
 

@@ -30,8 +30,9 @@ type Locator struct {
 
 // writeLayout tells where the bytes of one payload are stored. address is 0 if it was compressed.
 type writeLayout struct {
-	address int64
-	moves   []recordMove // by ascending source; nil if the records are in their original order
+	address     int64
+	partOffsets []int32      // see Part
+	moves       []recordMove // by ascending source; nil if the records are in their original order
 }
 
 // recordMove is a record's offset in the payload before and after sortRecords.
@@ -109,7 +110,8 @@ func (l *Locator) findAddress(location wal.Location, length int) (address int64,
 	if location.End == 0 || location.Sequence < l.firstSequence || location.Sequence-l.firstSequence >= uint64(len(l.writes)) {
 		return 0, false
 	}
-	write, offset := &l.writes[location.Sequence-l.firstSequence], location.End-length
+	write := &l.writes[location.Sequence-l.firstSequence]
+	offset := write.getPayloadOffset(location.End) - length
 	if next := sort.Search(len(write.moves), func(i int) bool { return int(write.moves[i].source) > offset }); next > 0 {
 		offset += int(write.moves[next-1].target - write.moves[next-1].source)
 	}

@@ -3,6 +3,7 @@
 package walwriter
 
 import (
+	"sync/atomic"
 	"time"
 
 	"pacelog/internal/load"
@@ -23,16 +24,20 @@ type Writer struct {
 	openWaiters  writeWaiters
 	recordStart  int
 	isNeeded     bool
+	// openPartOffsets has the offset in open of each Part. partBytes is about the size of the unmerged ones.
+	openPartOffsets []int32
+	partBytes       atomic.Int64
 
-	isWriting       bool
-	writing         []byte
-	writingWaiters  writeWaiters
-	compressor      compressor
-	omitted         omittedBytes
-	retention       retention
-	writeStart      time.Duration
-	groupWriteStart time.Duration // of the last write with a replica's record
-	writeError      error         // of the last attempt
+	isWriting          bool
+	writing            []byte
+	writingPartOffsets []int32
+	writingWaiters     writeWaiters
+	compressor         compressor
+	omitted            omittedBytes
+	retention          retention
+	writeStart         time.Duration
+	groupWriteStart    time.Duration // of the last write with a replica's record
+	writeError         error         // of the last attempt
 
 	syncedSequence uint64
 	position       int64 // bytes of payloads before compressPayload, including those replayed and those that bypassed the log

@@ -26,7 +26,7 @@ type Pin struct {
 	Position int64
 }
 
-// SyncWaiter is a replica with records in a write.
+// SyncWaiter is a replica or a shard with records in a write.
 type SyncWaiter interface{ HandleWALSync(sequence uint64) }
 
 type writeWaiters struct {
@@ -57,6 +57,7 @@ func (w *Writer) StartWrite() (retryDelay time.Duration) {
 	countedBytes := w.saveOmittedBytes()
 	w.writing, w.open.Buffer = w.open.Buffer, w.writing
 	w.writingWaiters, w.openWaiters = w.openWaiters, w.writingWaiters
+	w.writingPartOffsets, w.openPartOffsets = w.openPartOffsets, nil
 	w.openSequence++
 	w.position += vfs.AlignUp(int64(len(w.writing))+1) + int64(countedBytes)
 	w.isNeeded, w.isWriting, w.writeStart = false, true, w.Now()
@@ -68,7 +69,7 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 	var usage vfs.Usage
 	var duration time.Duration
 	var freeBytes int64
-	var layout writeLayout
+	layout := writeLayout{partOffsets: w.writingPartOffsets}
 	var err, retentionErr error
 	log, payload, shouldRetain := w.log, w.writing, w.IsRetaining()
 	w.Scheduler.ObserveWALStart()

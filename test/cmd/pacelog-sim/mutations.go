@@ -88,7 +88,7 @@ var mutations = []mutation{
 	{"keep-a-stalled-leader", []edit{{"leadership", "case group.IsStalled && len(", "case false && len("}}},
 	{"keep-the-whole-tail", []edit{{"raft", "\tt.dropThrough(index)\n", "\t_ = index\n"}}},
 	{"lose-callbacks-of-removed-replica", []edit{{"node/replicas", "g.ExpireWaiters(math.MaxInt64)", "_ = math.MaxInt64"}}},
-	{"leak-link-window", []edit{{"raft", "f.link.InflightBytes += bytes - f.inflightBytes", "f.link.InflightBytes += bytes - f.inflightBytes&^1"}}},
+	{"leak-link-window", []edit{{"raft", "f.link.AddInflightBytes(bytes - f.inflightBytes)", "f.link.AddInflightBytes(bytes - f.inflightBytes&^1)"}}},
 	{"omit-dictionary-after-base", []edit{{"raft", "g.dictionaries.saved = savedDictionary{}", ""}}},
 	{"miscount-tail", []edit{{"raft", "len(entry.Data) + entryOverheadBytes", "len(entry.Data)"}}},
 	{"leak-recent-bytes", []edit{{"replica", "b.bytes -= len(current.Data)", "b.bytes -= len(current.Data) - 1"}}},

@@ -1,0 +1,60 @@
+package loop
+
+import (
+	"runtime"
+	"sync/atomic"
+)
+
+// maxThreadCount bounds the threads of one RunParallel.
+const maxThreadCount = 64
+
+// helperPool holds the goroutines that help the loop in RunParallel. They are kept, so that their stacks stay grown.
+type helperPool struct {
+	startedCount int // belongs to the loop
+	// wakeups has an element for each helper that should look at current. One that is late serves a later call.
+	wakeups chan struct{}
+	current atomic.Pointer[parallelCall]
+}
+
+// parallelCall is the state of one RunParallel.
+type parallelCall struct {
+	run                       func(index int)
+	taskCount                 int64
+	takenCount, finishedCount atomic.Int64
+	finished                  chan struct{} // closed after the last task
+}
+
+// RunParallel implements Loop. The caller takes tasks too, and waits only for those that a helper has begun. If no
+// core is free, it therefore runs them all itself.
+func (l *Realtime) RunParallel(taskCount, threadCount int, run func(index int)) {
+	if taskCount == 0 {
+		return
+	}
+	pool := &l.helpers
+	call := &parallelCall{run: run, taskCount: int64(taskCount), finished: make(chan struct{})}
+	pool.current.Store(call)
+	helperCount := min(threadCount, taskCount, runtime.GOMAXPROCS(0), maxThreadCount) - 1
+	for ; pool.startedCount < helperCount; pool.startedCount++ {
+		l.goroutines.Go(pool.runHelper)
+	}
+	for range helperCount - len(pool.wakeups) {
+		pool.wakeups <- struct{}{}
+	}
+	call.runTasks()
+	<-call.finished
+}
+
+func (p *helperPool) runHelper() {
+	for range p.wakeups {
+		p.current.Load().runTasks()
+	}
+}
+
+func (c *parallelCall) runTasks() {
+	for count := c.takenCount.Add(1); count <= c.taskCount; count = c.takenCount.Add(1) {
+		c.run(int(count - 1))
+		if c.finishedCount.Add(1) == c.taskCount {
+			close(c.finished)
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package walwriter
+
+import (
+	"pacelog/internal/wire"
+)
+
+const (
+	// partShift places a part's number above the offset in the positions of its records. Part 0 is the payload itself.
+	partShift = 32
+	// partReportDivisor times the bytes that a part may hide from GetQueuedBytes are Limits.WALQueueBytes. A report of
+	// each record would make all threads contend for one counter.
+	partReportDivisor = 1024
+	// maxKeptPartBytes is the largest buffer that a part reuses.
+	maxKeptPartBytes = 1 << 20
+)
+
+// Part collects records of the open write on one thread, between Writer.OpenPart and Writer.MergePart. Its methods
+// are those of Writer.
+type Part struct {
+	writer        *Writer
+	records       wire.Writer
+	recordStart   int
+	omittedBytes  int
+	reportedBytes int // its share of Writer.partBytes
+	isNeeded      bool
+	waiters       []SyncWaiter
+}
+
+// OpenPart prepares p, which is new or merged. No write may start before MergePart.
+func (w *Writer) OpenPart(p *Part) {
+	w.openPartOffsets = append(w.openPartOffsets, 0)
+	p.writer, p.records.Origin = w, len(w.openPartOffsets)<<partShift
+}
+
+// MergePart appends the records of p to the open write.
+func (w *Writer) MergePart(p *Part) {
+	w.openPartOffsets[p.records.Origin>>partShift-1] = int32(len(w.open.Buffer))
+	w.open.Buffer = append(w.open.Buffer, p.records.Buffer...)
+	w.omitted.open += p.omittedBytes
+	w.isNeeded = w.isNeeded || p.isNeeded
+	w.openWaiters.replicas = append(w.openWaiters.replicas, p.waiters...)
+	w.partBytes.Add(-int64(p.reportedBytes))
+	if cap(p.records.Buffer) > min(maxKeptPartBytes, w.Limits.WALQueueBytes/32) {
+		p.records.Buffer = nil
+	}
+	*p = Part{records: wire.Writer{Buffer: p.records.Buffer[:0]}, waiters: p.waiters[:0]}
+}
+
+func (p *Part) BeginRecord(kind byte, id uint64) *wire.Writer {
+	p.recordStart = beginRecord(&p.records, kind, id)
+	return &p.records
+}
+
+func (p *Part) EndRecord(isLazy bool) (size int) {
+	p.isNeeded = p.isNeeded || !isLazy
+	if hiddenBytes := len(p.records.Buffer) + p.omittedBytes - p.reportedBytes; hiddenBytes > p.writer.Limits.WALQueueBytes/partReportDivisor {
+		p.writer.partBytes.Add(int64(hiddenBytes))
+		p.reportedBytes += hiddenBytes
+	}
+	return endRecord(&p.records, p.recordStart)
+}
+
+func (p *Part) AddOmittedBytes(byteCount int) { p.omittedBytes += byteCount }
+
+func (p *Part) AddSyncWaiter(waiter SyncWaiter) { p.waiters = append(p.waiters, waiter) }
+
+// getPayloadOffset converts the position of a record's byte to its offset in the payload.
+func (l *writeLayout) getPayloadOffset(position int) int {
+	if part := position >> partShift; part > 0 {
+		return int(l.partOffsets[part-1]) + position - part<<partShift
+	}
+	return position
+}
