@@ -26,7 +26,7 @@ type floorSystem struct{ path string }
 func (*floorSystem) getFeatures() features { return 0 }
 
 func (s *floorSystem) configureNodes(_ context.Context, c *cluster) error {
-	for node := range nodeCount {
+	for node := range c.nodeCount {
 		c.commands[node] = getServerCommand(s.path, c, node)
 	}
 	return nil
@@ -59,7 +59,7 @@ type dragonboatSystem struct{ path string }
 func (*dragonboatSystem) getFeatures() features { return hasRecovery }
 
 func (s *dragonboatSystem) configureNodes(_ context.Context, c *cluster) error {
-	for node := range nodeCount {
+	for node := range c.nodeCount {
 		c.commands[node] = append(getServerCommand(s.path, c, node), "-http", c.getAddress(node, httpPort), "-groups", strconv.Itoa(c.groupCount))
 	}
 	return nil
@@ -68,7 +68,7 @@ func (s *dragonboatSystem) configureNodes(_ context.Context, c *cluster) error {
 func (*dragonboatSystem) openDriver(ctx context.Context, c *cluster) (loadgen.Driver, error) {
 	leaders := slices.Repeat([]int{-1}, c.groupCount)
 	err := waitUntil(ctx, setupTimeout, func(ctx context.Context) error {
-		for node := range nodeCount {
+		for node := range c.nodeCount {
 			var statuses map[int]appendrpc.ReplicaStatus
 			if err := c.getHTTP(ctx, node, "/", &statuses); err != nil {
 				return err

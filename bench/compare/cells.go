@@ -33,7 +33,7 @@ var cells = map[string]cell{
 }
 
 var (
-	recordRates = []float64{1e3, 2e3, 4e3, 8e3, 15e3, 30e3, 45e3, 60e3, 80e3, 100e3, 130e3, 160e3, 200e3, 250e3, 300e3, 400e3, 500e3}
+	recordRates = []float64{1e3, 2e3, 4e3, 8e3, 15e3, 30e3, 45e3, 60e3, 80e3, 100e3, 130e3, 160e3, 200e3, 250e3, 300e3, 350e3, 400e3, 500e3}
 	batchRates  = []float64{25e3, 50e3, 100e3, 150e3, 200e3, 300e3, 450e3, 600e3, 800e3, 1000e3}
 )
 
@@ -75,14 +75,14 @@ func (t *trial) measureIdleNodes(ctx context.Context) error {
 			return err
 		}
 	}
-	t.addMetric("cpu_percent", 100*(samples[1].cpuSeconds-samples[0].cpuSeconds)/samples[1].time.Sub(samples[0].time).Seconds()/nodeCount)
+	t.addMetric("cpu_percent", 100*(samples[1].cpuSeconds-samples[0].cpuSeconds)/samples[1].time.Sub(samples[0].time).Seconds()/float64(t.nodeCount))
 	t.addMetric("rss_MiB", samples[1].peakRSSMiB)
 	return nil
 }
 
 func (t *trial) measureRackRestart(ctx context.Context) error {
 	const reportWindowCount = 5
-	rack := []int{rackCount - 1, 2*rackCount - 1}
+	rack := t.cluster.listRackNodes()
 	killIndex := countWindows(t.warmUp) + reportWindowCount
 	restartIndex := killIndex + countWindows(t.downtime)
 	if err := t.startLoad(ctx, loadgen.Workload{Rate: t.rate}); err != nil {
@@ -96,8 +96,10 @@ func (t *trial) measureRackRestart(ctx context.Context) error {
 		return err
 	}
 	restartTime := time.Now()
-	if err := errors.Join(t.cluster.startNode(rack[0]), t.cluster.startNode(rack[1])); err != nil {
-		return err
+	for _, node := range rack {
+		if err := t.cluster.startNode(node); err != nil {
+			return err
+		}
 	}
 	// The time is that of the start of the successful check, which may itself wait for maxLag.
 	var seconds float64

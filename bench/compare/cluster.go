@@ -23,10 +23,10 @@ import (
 )
 
 const (
-	nodeCount = appendrpc.NodeCount
-	rackCount = appendrpc.RackCount
+	maxNodeCount = appendrpc.NodeCount
+	rackCount    = appendrpc.RackCount
 	// controllerNode is an extra host for Kafka's controller. It has no limits and is not measured.
-	controllerNode = nodeCount
+	controllerNode = maxNodeCount
 
 	// Each node has an IP address of its own. The ports are below the ephemeral range.
 	clientPort = 21001
@@ -37,17 +37,18 @@ const (
 // cluster is the hosts and processes of one trial. Nodes are numbered from 0.
 type cluster struct {
 	directory  string
+	nodeCount  int
 	groupCount int
 	coreCount  int
 	// sandbox is nil if the nodes run on loopback without limits.
 	sandbox   *sandbox.Sandbox
 	loopback  string
-	commands  [nodeCount + 1][]string
-	processes [nodeCount + 1]*localcluster.Process
+	commands  [maxNodeCount + 1][]string
+	processes [maxNodeCount + 1]*localcluster.Process
 }
 
 // pinLoadGenerator keeps this process off the nodes' cores.
-func pinLoadGenerator(coreCount int) error {
+func pinLoadGenerator(nodeCount, coreCount int) error {
 	firstCore, lastCore := nodeCount*coreCount, runtime.NumCPU()-1
 	if coreCount == 0 {
 		return nil
@@ -71,7 +72,7 @@ func newCluster(o *options, groupCount int, isLimited bool) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{directory: directory, groupCount: groupCount, coreCount: o.coreCount, loopback: fmt.Sprintf("127.88.%d.", os.Getpid()%256)}
+	c := &cluster{directory: directory, nodeCount: o.nodeCount, groupCount: groupCount, coreCount: o.coreCount, loopback: fmt.Sprintf("127.88.%d.", os.Getpid()%256)}
 	if isLimited {
 		c.sandbox, err = sandbox.Create(len(c.processes), directory)
 	}
@@ -91,6 +92,14 @@ func (c *cluster) getDataDirectory(node int) string {
 	return filepath.Join(c.directory, fmt.Sprint("node-", node))
 }
 
+// listRackNodes returns the nodes of the last rack.
+func (c *cluster) listRackNodes() (nodes []int) {
+	for node := rackCount - 1; node < c.nodeCount; node += rackCount {
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
 func getRackName(node int) string { return fmt.Sprint("rack-", node%rackCount) }
 
 func (c *cluster) getAddress(node, port int) string {
@@ -102,7 +111,7 @@ func (c *cluster) getAddress(node, port int) string {
 }
 
 func (c *cluster) getAddresses(port int) (addresses []string) {
-	for node := range nodeCount {
+	for node := range c.nodeCount {
 		addresses = append(addresses, c.getAddress(node, port))
 	}
 	return addresses
@@ -117,7 +126,7 @@ func (c *cluster) writeConfig(node int, content string) (string, error) {
 // startNode runs the node's command, if it has one. Every prefix replaces itself, so the process ID is the server's.
 func (c *cluster) startNode(node int) (err error) {
 	arguments := c.commands[node]
-	if arguments == nil {
+	if arguments == nil || node >= c.nodeCount && node != controllerNode {
 		return nil
 	}
 	if c.coreCount > 0 && node != controllerNode {
@@ -161,7 +170,7 @@ type usage struct {
 	writtenBytes float64 // of all nodes
 	peakRSSMiB   float64 // of the largest node
 
-	nodeCPUSeconds      [nodeCount]float64
+	nodeCPUSeconds      [maxNodeCount]float64
 	generatorCPUSeconds float64
 }
 
@@ -180,7 +189,7 @@ func (c *cluster) getUsage() (usage, error) {
 		return usage{}, err
 	}
 	total := usage{time: time.Now(), generatorCPUSeconds: time.Duration(own.Utime.Nano() + own.Stime.Nano()).Seconds()}
-	for node, process := range c.processes[:nodeCount] {
+	for node, process := range c.processes[:c.nodeCount] {
 		if !process.IsRunning() {
 			return total, fmt.Errorf("node %d has exited", node)
 		}

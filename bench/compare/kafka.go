@@ -108,7 +108,7 @@ func (s *kafkaSystem) openDriver(ctx context.Context, c *cluster) (loadgen.Drive
 	if err := s.createTopic(ctx, c, config); err != nil {
 		return nil, err
 	}
-	for node := int32(0); node < nodeCount && s.hasQuota; node++ {
+	for node := int32(0); int(node) < c.nodeCount && s.hasQuota; node++ {
 		rate := new(strconv.FormatInt(s.quotaMiB<<20, 10))
 		responses, err := s.admin.AlterBrokerConfigs(ctx, []kadm.AlterConfig{
 			{Name: "leader.replication.throttled.rate", Value: rate}, {Name: "follower.replication.throttled.rate", Value: rate},
@@ -145,8 +145,8 @@ func (k *kafkaCluster) createTopic(ctx context.Context, c *cluster, config map[s
 		if err != nil {
 			return err
 		}
-		if len(metadata.Brokers) < nodeCount {
-			return fmt.Errorf("%d of %d brokers are registered", len(metadata.Brokers), nodeCount)
+		if len(metadata.Brokers) < c.nodeCount {
+			return fmt.Errorf("%d of %d brokers are registered", len(metadata.Brokers), c.nodeCount)
 		}
 		if _, err := k.admin.CreateTopic(ctx, int32(c.groupCount), replicaCount, config, topicName); !errors.Is(err, kerr.TopicAlreadyExists) && err != nil {
 			return err

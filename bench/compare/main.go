@@ -22,7 +22,7 @@ type options struct {
 	systemNames, cellNames         []string
 	kafkaSettings                  []string
 	runCount, groupCount           int
-	coreCount                      int
+	nodeCount, coreCount           int
 	rate, firstRate                float64
 	payload                        string
 	warmUp, duration               time.Duration
@@ -42,6 +42,7 @@ func parseOptions() (*options, error) {
 	pflag.StringSliceVar(&o.cellNames, "cells", []string{"steady"}, fmt.Sprint("cells, of ", slices.Sorted(maps.Keys(cells))))
 	pflag.IntVar(&o.runCount, "runs", 3, "runs of each cell and system")
 	pflag.IntVar(&o.groupCount, "groups", 200, "groups, each with 20 producers")
+	pflag.IntVar(&o.nodeCount, "nodes", maxNodeCount, "nodes, in three racks: 3 or 6")
 	pflag.IntVar(&o.coreCount, "cores", 4, "cores of each node; the load generator gets the rest; 0 pins nothing")
 	pflag.Float64Var(&o.rate, "rate", 30_000, "appends/s of the cells steady and rack")
 	pflag.Float64Var(&o.firstRate, "first-rate", 0, "skip the steps of a rate search below this rate")
@@ -79,6 +80,10 @@ func parseOptions() (*options, error) {
 		return nil, fmt.Errorf("unexpected argument %q", pflag.Arg(0))
 	case slices.Contains(o.systemNames, "baseline") && o.baselinePath == "":
 		return nil, errors.New("the system baseline needs --baseline")
+	case o.nodeCount != rackCount && o.nodeCount != maxNodeCount:
+		return nil, fmt.Errorf("--nodes %d is not %d or %d", o.nodeCount, rackCount, maxNodeCount)
+	case o.nodeCount != maxNodeCount && (slices.Contains(o.systemNames, "dragonboat") || slices.Contains(o.systemNames, "floor")):
+		return nil, fmt.Errorf("the systems dragonboat and floor need --nodes %d", maxNodeCount)
 	case o.generatorMiB < 1:
 		return nil, fmt.Errorf("--generator-mib %d must be positive", o.generatorMiB)
 	case o.runCount < 1 || o.groupCount < 1 || o.duration < window:
@@ -111,7 +116,7 @@ func runComparison() error {
 
 // measureCells also returns the results of failed runs.
 func measureCells(o *options) ([]*result, error) {
-	if err := pinLoadGenerator(o.coreCount); err != nil {
+	if err := pinLoadGenerator(o.nodeCount, o.coreCount); err != nil {
 		return nil, err
 	}
 	// A collection counts as the servers' latency; see journal/load-generator.md.

@@ -26,7 +26,7 @@ func (*natsSystem) getFeatures() features { return hasReads | hasRecovery }
 func getNATSName(node int) string { return fmt.Sprint("node-", node) }
 
 func (s *natsSystem) configureNodes(_ context.Context, c *cluster) error {
-	for node := range nodeCount {
+	for node := range c.nodeCount {
 		path, err := c.writeConfig(node, fmt.Sprintf(natsConfig, getNATSName(node), c.getAddress(node, clientPort), c.getAddress(node, httpPort),
 			getRackName(node), c.getDataDirectory(node), c.getAddress(node, peerPort), strings.Join(c.getAddresses(peerPort), `", "nats://`)))
 		if err != nil {
@@ -39,7 +39,7 @@ func (s *natsSystem) configureNodes(_ context.Context, c *cluster) error {
 
 func (*natsSystem) openDriver(ctx context.Context, c *cluster) (loadgen.Driver, error) {
 	urls := map[string]string{}
-	for node := range nodeCount {
+	for node := range c.nodeCount {
 		urls[getNATSName(node)] = "nats://" + c.getAddress(node, clientPort)
 		if err := waitUntil(ctx, setupTimeout, func(ctx context.Context) error { return c.getHTTP(ctx, node, "/healthz", nil) }); err != nil {
 			return nil, err

@@ -18,7 +18,7 @@ type pacelogSystem struct {
 func (*pacelogSystem) getFeatures() features { return hasReads | hasBatches | hasRecovery }
 
 func (s *pacelogSystem) configureNodes(_ context.Context, c *cluster) error {
-	for node := range nodeCount {
+	for node := range c.nodeCount {
 		c.commands[node] = []string{
 			s.path, "serve", "--insecure", "--node-id", strconv.Itoa(node + 1), "--rack", getRackName(node),
 			"--data-dir", c.getDataDirectory(node), "--seeds", strings.Join(c.getAddresses(peerPort)[:rackCount], ","),

@@ -112,7 +112,7 @@ var httpClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true
 // checkPositions is checkInStep for a system that reports a position per replica. The restarted nodes
 // must reach, within maxLag, the highest position that any node reports now.
 func checkPositions(ctx context.Context, c *cluster, restarted []int, getPositions func(node int) (map[string]int64, error)) error {
-	var reports [nodeCount]map[string]int64
+	reports := make([]map[string]int64, c.nodeCount)
 	var requests errgroup.Group
 	for node := range reports {
 		requests.Go(func() (err error) {
