@@ -215,16 +215,17 @@ func (c *connection) startTLS() error {
 	if c.server.config.TLS == nil {
 		return nil
 	}
-	defer c.server.handshakeCount.Add(-1)
-	if int(c.server.handshakeCount.Add(1)) > handshakesPerSlot*cap(c.server.cpuSlots) {
+	if int(c.server.handshakeCount.Load()) >= handshakesPerSlot*cap(c.server.cpuSlots) {
 		c.abortWithReset(closeConnectionLimit)
-		c.server.logLimited("refused a Kafka connection because too many TLS handshakes are in progress")
+		c.server.logLimited("refused a Kafka connection because too many TLS handshakes are waiting")
 		return net.ErrClosed
 	}
 	stream := tls.Server(c.socket, c.server.config.TLS)
 	c.stream, c.output, c.socket.cpuSlots = stream, stream, c.server.cpuSlots
 	c.socket.LeaveLoop()
+	c.server.handshakeCount.Add(1)
 	c.server.cpuSlots <- struct{}{}
+	c.server.handshakeCount.Add(-1)
 	err := stream.Handshake()
 	<-c.server.cpuSlots
 	c.socket.cpuSlots = nil

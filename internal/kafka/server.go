@@ -35,7 +35,7 @@ type Server struct {
 	// cpuSlots bounds the goroutines that compute TLS handshakes or decode large requests, which leaves most
 	// cores to live appends during a reconnect storm.
 	cpuSlots       chan struct{}
-	handshakeCount atomic.Int32  // see handshakesPerSlot
+	handshakeCount atomic.Int32  // of those that wait for their first slot; see handshakesPerSlot
 	probeSlots     chan struct{} // see refuseConnection
 	// writeQueue holds connections with completed Produce responses. Each is in it at most once, so a send
 	// never blocks the node's loop.

@@ -7,7 +7,7 @@ import (
 const (
 	// The memory of a connection between requests, as measured by BenchmarkConnectionMemory, with room for the kernel's
 	// socket. An HTTP connection also keeps a goroutine and two buffers.
-	kafkaConnectionBytes, kafkaTLSConnectionBytes, httpConnectionBytes = 4 << 10, 12 << 10, 16 << 10
+	kafkaConnectionBytes, kafkaTLSConnectionBytes, httpConnectionBytes = 6 << 10, 16 << 10, 16 << 10
 	// connectionMemoryDivisor of the memory limit is for the connections of one front end.
 	connectionMemoryDivisor                         = 3
 	maxKafkaConnectionCount, maxHTTPConnectionCount = 100_000, 10_000

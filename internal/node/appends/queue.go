@@ -16,8 +16,8 @@ const (
 	// maxWakeupDelay lets a waiting append see a rate that has risen.
 	maxWakeupDelay = 5 * time.Millisecond
 	// maxLoadingAttemptCount bounds the attempts per change of a group that find their producer still loading. Lookups
-	// start in the order of their flows, fewer than this at a time, and the end of each is a change.
-	maxLoadingAttemptCount = 128
+	// start in the order of their flows and end nearly in that order, and the end of each is a change.
+	maxLoadingAttemptCount = 4
 )
 
 // sender is whatever must keep its order: an idempotent Kafka producer, or else a connection. A producer that

@@ -1,7 +1,6 @@
 package appends
 
 import (
-	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -12,13 +11,19 @@ import (
 // Stream is the node's state for one client connection. The front end allocates it.
 type Stream struct {
 	refusals refusalTable
-	// firstAttemptTimes lets the retry of an expired append keep its age. It has at most MaxRefusalCount entries.
-	firstAttemptTimes    map[ids.Group]time.Duration
+	// expiredAppends lets the retry of an expired append keep its age. It has at most MaxRefusalCount entries.
+	expiredAppends       map[ids.Group]expiredAppend
 	pauseStart, pauseEnd time.Duration // see retrySchedule
 	pendingBytes         int           // of its appends without an outcome
 	isBacklogged         atomic.Bool
 	backloggedUntil      time.Duration
 	hasRedirectBackoff   atomic.Bool
+}
+
+// expiredAppend gives its age to its retry, and to the next batch, which the client has held back behind that retry.
+type expiredAppend struct {
+	firstAttemptTime time.Duration
+	hasRetry         bool
 }
 
 // recentProducerPeriod is how long a producer counts as active after an append.
@@ -57,6 +62,9 @@ func (s *Stream) getPendingBytes() int {
 
 // expireBacklog runs for each new append.
 func (s *Stream) expireBacklog(now time.Duration, isQueueEmpty bool) {
+	if s != nil && isQueueEmpty && now >= s.pauseEnd+maxRetryDelay {
+		s.expiredAppends = nil
+	}
 	if s != nil && s.backloggedUntil != 0 && (isQueueEmpty || now >= s.backloggedUntil) {
 		s.backloggedUntil = 0
 		s.isBacklogged.Store(false)
@@ -67,20 +75,25 @@ func (s *Stream) keepFirstAttemptTime(id ids.Group, attemptTime time.Duration) {
 	if s == nil {
 		return
 	}
-	if s.firstAttemptTimes == nil || len(s.firstAttemptTimes) >= MaxRefusalCount {
-		s.firstAttemptTimes = map[ids.Group]time.Duration{}
+	if s.expiredAppends == nil || len(s.expiredAppends) >= MaxRefusalCount {
+		s.expiredAppends = map[ids.Group]expiredAppend{}
 	}
-	s.firstAttemptTimes[id] = min(attemptTime, cmp.Or(s.firstAttemptTimes[id], attemptTime))
+	if earlier, isFound := s.expiredAppends[id]; isFound && !earlier.hasRetry {
+		attemptTime = min(attemptTime, earlier.firstAttemptTime)
+	}
+	s.expiredAppends[id] = expiredAppend{firstAttemptTime: attemptTime}
 }
 
-// takeFirstAttemptTime returns 0 unless the connection's previous append to the group has expired.
+// takeFirstAttemptTime returns 0 unless one of the connection's previous two appends to the group has expired.
 func (s *Stream) takeFirstAttemptTime(id ids.Group) time.Duration {
-	if s == nil || s.firstAttemptTimes == nil {
+	if s == nil || len(s.expiredAppends) == 0 {
 		return 0
 	}
-	attemptTime := s.firstAttemptTimes[id]
-	if delete(s.firstAttemptTimes, id); len(s.firstAttemptTimes) == 0 {
-		s.firstAttemptTimes = nil // a map never shrinks
+	expired, isFound := s.expiredAppends[id]
+	if expired.hasRetry {
+		delete(s.expiredAppends, id)
+	} else if isFound {
+		s.expiredAppends[id] = expiredAppend{expired.firstAttemptTime, true}
 	}
-	return attemptTime
+	return expired.firstAttemptTime
 }
