@@ -45,6 +45,7 @@ type Load struct {
 	RoundTrip  time.Duration
 	Redundancy Redundancy
 	Commits    CommitCounts
+	Device     Device
 }
 
 // CommitCounts classifies the appends that a node committed as their leader.
