@@ -171,7 +171,7 @@ func (p *logPlan) addProducerRisks(plan *api.Recovery, group *controller.Group, 
 		addRisk(plan, choices.ForgetsProducers, fmt.Sprintf("Node %d lacks the sequences of some idle producers. "+
 			"Unless another reachable node holds them, a retry of their earlier appends may be written again.", p.source.Node), recovery.ProducerChoices)
 	}
-	if group.ID == ids.MetadataGroup || group.Topic == controller.OffsetsTopic { // neither has named producers
+	if group.ID == ids.MetadataGroup || controller.IsInternalTopic(group.Topic) { // none has named producers
 		return
 	}
 	unnamed := segment.SubtractRanges(segment.SubtractRanges(p.source.report.History.SkippedRanges, p.lost), p.keptBatches)

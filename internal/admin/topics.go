@@ -65,7 +65,7 @@ func (s *Service) getPathTopic(request *http.Request) (labelledCatalog, *control
 func (s *Service) summarizeTopic(topic *controller.Topic) api.Topic {
 	return api.Topic{
 		Name: topic.Name, GroupCount: len(topic.Groups), ReplicaCount: topic.ReplicaCount, CleanupPolicy: topic.GetCleanupPolicy(),
-		IsInternal: topic.Name == controller.OffsetsTopic, LeaderlessGroupCount: s.countLeaderless(topic.Groups),
+		IsInternal: controller.IsInternalTopic(topic.Name), LeaderlessGroupCount: s.countLeaderless(topic.Groups),
 	}
 }
 

@@ -102,6 +102,8 @@ func (c *creation) fetchCatalog(ctx context.Context) (*api.BackupCatalog, error)
 	if c.next.Cluster != 0 && c.next.Cluster != catalog.Cluster {
 		return nil, fmt.Errorf("the servers belong to two clusters, %016x and %016x", uint64(c.next.Cluster), uint64(catalog.Cluster))
 	}
+	// A coordinator's state would be from another time than the groups'. Without it, a restore aborts all open transactions.
+	catalog.Topics = slices.DeleteFunc(catalog.Topics, func(topic controller.Topic) bool { return topic.Name == controller.TransactionsTopic })
 	c.next.Cluster, c.next.ClusterVersion = catalog.Cluster, catalog.ClusterVersion
 	return catalog, nil
 }

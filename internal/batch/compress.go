@@ -58,7 +58,7 @@ func (b Batch) Compress(codec uint16) (Batch, error) {
 // Decompress returns an uncompressed copy of a client's compressed batch, or b itself if the copy would exceed
 // commonOutputBytes or mayAllocate refuses its size. It checks the header and the checksum of b, so that Validate need only see the result.
 func (b Batch) Decompress(mayAllocate func(size int) bool) (Batch, error) {
-	if err := b.validateHeader(); err != nil {
+	if err := b.validateHeader(b.IsTransactional()); err != nil {
 		return nil, err
 	}
 	decoder, err := decompressorPools[0].decompressRecords(b.getAttributes()&attributeCodec, b[HeaderBytes:])

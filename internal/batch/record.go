@@ -169,13 +169,15 @@ func (b Batch) VisitRecords(visit func(*Record) bool) error {
 type KeyedRecord struct {
 	Offset      int64
 	Key         []byte
-	IsTombstone bool
+	IsTombstone bool // or a marker, which is purged like one
+	IsMarker    bool
 	Bytes       int // of the whole record, uncompressed
 }
 
 func (b Batch) getKeyedRecord(parsed *parsedRecord) KeyedRecord {
 	return KeyedRecord{
-		Offset: b.GetBaseOffset() + parsed.offsetDelta, Key: parsed.key, IsTombstone: parsed.value == nil, Bytes: len(parsed.encoded),
+		Offset: b.GetBaseOffset() + parsed.offsetDelta, Key: parsed.key, Bytes: len(parsed.encoded),
+		IsTombstone: parsed.value == nil || b.IsControl(), IsMarker: b.IsControl(),
 	}
 }
 

@@ -21,13 +21,15 @@ var (
 	ErrCorrupt       = errors.New("corrupt record batch")
 	ErrInvalidRecord = errors.New("invalid record")
 	ErrTooLarge      = errors.New("record batch too large")
-	ErrUnsupported   = errors.New("unsupported record batch") // old magic, transactional or control
+	ErrUnsupported   = errors.New("unsupported record batch") // old magic, control, or transactional where Rules forbid it
 )
 
 // Rules are a topic's requirements for each record. The zero value has none.
 type Rules struct {
 	RequiresKeys   bool
 	MaxRecordBytes int // when decompressed; 0 means no limit
+	// IsTransactional requires the transactional attribute, which is otherwise refused.
+	IsTransactional bool
 	// If LimitsTimestamps, a record that has a timestamp must have one from MinTimestamp to MaxTimestamp.
 	LimitsTimestamps           bool
 	MinTimestamp, MaxTimestamp int64
@@ -43,7 +45,7 @@ func Validate(data []byte, requireKeys bool) (Fingerprints, error) {
 // maximum timestamp unset; time lookups depend on it, so Validate corrects it in place.
 func (r Rules) Validate(data []byte) (Fingerprints, error) {
 	b := Batch(data)
-	if err := b.validateHeader(); err != nil {
+	if err := b.validateHeader(r.IsTransactional); err != nil {
 		return Fingerprints{}, err
 	}
 	var invalid InvalidRecordsError
@@ -81,7 +83,7 @@ func (r Rules) Validate(data []byte) (Fingerprints, error) {
 	return content.getFingerprints(), nil
 }
 
-func (b Batch) validateHeader() error {
+func (b Batch) validateHeader(isTransactional bool) error {
 	switch {
 	case len(b) > MaxBytes:
 		return fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrTooLarge, len(b), MaxBytes)
@@ -95,8 +97,13 @@ func (b Batch) validateHeader() error {
 		return fmt.Errorf("%w: %d bytes follow the batch, expected exactly one batch", ErrInvalidRecord, len(b)-b.GetSize())
 	case b.GetChecksum() != b.computeChecksum():
 		return fmt.Errorf("%w: checksum is %#08x, computed %#08x", ErrCorrupt, b.GetChecksum(), b.computeChecksum())
-	case b.getAttributes()&(attributeTransactional|attributeControl) != 0:
-		return fmt.Errorf("%w: attributes %#04x mark a transactional or control batch", ErrUnsupported, b.getAttributes())
+	case b.IsControl():
+		return fmt.Errorf("%w: attributes %#04x mark a control batch, which only the server writes", ErrUnsupported, b.getAttributes())
+	case b.IsTransactional() && !isTransactional:
+		return fmt.Errorf("%w: attributes %#04x mark a transactional batch, but the request has no transactional ID", ErrUnsupported, b.getAttributes())
+	case isTransactional && (!b.IsTransactional() || b.GetProducerID() < 0):
+		return fmt.Errorf("%w: the request has a transactional ID, but the batch has attributes %#04x and producer ID %d",
+			ErrInvalidRecord, b.getAttributes(), b.GetProducerID())
 	case b.GetRecordCount() < 1 || int64(b.GetRecordCount()) != b.GetOffsetCount():
 		return fmt.Errorf("%w: record count is %d, but the last offset delta is %d", ErrInvalidRecord, b.GetRecordCount(), b.GetOffsetCount()-1)
 	case b.GetProducerID() >= 0 && (b.GetProducerEpoch() < 0 || b.GetBaseSequence() < 0):

@@ -15,6 +15,12 @@ import (
 // OffsetsTopic is the internal, compacted topic that holds consumer groups' state.
 const OffsetsTopic = "__consumer_offsets"
 
+// TransactionsTopic is the internal, compacted topic that holds the state of transactional IDs, from version.Cluster5 on.
+const TransactionsTopic = "__transaction_state"
+
+// IsInternalTopic reports whether only the server creates and writes the topic.
+func IsInternalTopic(name string) bool { return name == OffsetsTopic || name == TransactionsTopic }
+
 // MetadataGroupName is the name of ids.MetadataGroup in commands and reports.
 const MetadataGroupName = "metadata"
 

@@ -44,8 +44,8 @@ func (l *layout) newTopic(view View, command *CreateTopic) (*Topic, *Error) {
 	if err := l.catalog.CheckNameIsFree(command.Name); err != nil {
 		return nil, err
 	}
-	if command.Name == OffsetsTopic && !command.IsInternal {
-		return nil, newError(CodeInvalidTopic, "topic %q is internal; the first consumer group creates it", command.Name)
+	if IsInternalTopic(command.Name) && !command.IsInternal {
+		return nil, newError(CodeInvalidTopic, "topic %q is internal; the server creates it when a client first needs it", command.Name)
 	}
 	topic := &Topic{Name: command.Name, ReplicaCount: command.ReplicaCount, IsReplicaCountDefault: new(command.ReplicaCount == -1)}
 	if topic.ReplicaCount == -1 {
@@ -89,7 +89,7 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 		return nil, err
 	}
 	isResized := command.GroupCount != 0 && command.GroupCount != len(previous.Groups)
-	if topic.Name == OffsetsTopic && (isResized || topic.Config.Compact != previous.Config.Compact || topic.Config.Delete != previous.Config.Delete) {
+	if IsInternalTopic(topic.Name) && (isResized || topic.Config.Compact != previous.Config.Compact || topic.Config.Delete != previous.Config.Delete) {
 		return nil, newError(CodeInvalidTopic, "topic %q is internal; its group count and cleanup policy are fixed", topic.Name)
 	}
 	var records []batch.Record
@@ -164,7 +164,7 @@ func planDeleteTopic(catalog *Catalog, view View, command DeleteTopic) ([]batch.
 	if command.ID != [16]byte{} && command.ID != topic.ID {
 		return nil, newError(CodeNotFound, "topic %q was not deleted: it has been created again, and its ID is %x, not %x", name, topic.ID, command.ID)
 	}
-	if name == OffsetsTopic {
+	if IsInternalTopic(name) {
 		return nil, newError(CodeInvalidTopic, "topic %q is internal and cannot be deleted", name)
 	}
 	records := []batch.Record{newReservationRecord(catalog, NewDeletion(catalog, view, name)), newRecord(kindTopic, name, nil)}

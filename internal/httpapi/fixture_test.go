@@ -79,6 +79,7 @@ func (c *fakeCluster) getPosition(group ids.Group, id ids.Node) node.Position {
 	position := node.Position{Term: 4, HasLeaderRole: id == c.leader, AppliedIndex: uint64(len(c.logs[group])) + 1, CompactionPoint: c.compactionPoint}
 	if log := c.logs[group]; len(log) > 0 {
 		position.LogEnd = log[len(log)-1].GetNextOffset()
+		position.StableEnd = position.LogEnd
 	}
 	return position
 }

@@ -48,7 +48,7 @@ func (s *Server) serveForwardedCall(payload []byte, reply func([]byte)) {
 		reply((&groupResponse{err: err}).encode())
 		return
 	}
-	if request.kind == readKind {
+	if request.kind.isRead() {
 		s.serveForwardedRead(request, reply)
 		return
 	}
@@ -81,7 +81,7 @@ func (d *dispatch) shouldRetry(err error) bool {
 
 func (d *dispatch) checkResponse(response *groupResponse) error {
 	switch {
-	case d.request.kind == readKind && d.request.offset < response.position.LogStart:
+	case d.request.kind.isRead() && d.request.offset < response.position.LogStart:
 		return node.ErrOffsetOutOfRange // A follower says only "unavailable", but a log start never decreases.
 	case response.err == nil && response.position.LogEnd < d.minLogEnd:
 		return fmt.Errorf("%w %d: the log on node %d ends before offset %d", errBelowMinOffset, d.minLogEnd-1, response.node, response.position.LogEnd)

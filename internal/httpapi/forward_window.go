@@ -72,7 +72,7 @@ func (w *byteWindows[K]) acquireBytes(ctx context.Context, key K, capacityBytes,
 // reserveLane keeps records from queuing ahead of Raft's messages. An append waits up to half its timeout.
 func (s *Server) reserveLane(request *groupRequest, target ids.Node) (lane transport.Lane, release func(), err error) {
 	batchBytes := int64(len(request.batch))
-	if request.kind == readKind { // Its first batch is returned whatever maxBytes is.
+	if request.kind.isRead() { // Its first batch is returned whatever maxBytes is.
 		return transport.Bulk, func() {}, nil
 	}
 	if s.liveAppendBytes.TryAcquire(batchBytes) {

@@ -35,7 +35,7 @@ func (s *Server) serveForwardedRead(request *groupRequest, reply func([]byte)) {
 		if mayWait {
 			s.forwardedWaitCount.Add(-1)
 		}
-		if isWaitRefused && response.err == nil && request.offset >= response.position.LogEnd {
+		if isWaitRefused && response.err == nil && request.offset >= request.kind.getReadEnd(response.position.LogEnd, response.position.StableEnd) {
 			reply(s.encodeOverload(errTooManyWaits))
 			reserved.Release()
 			return

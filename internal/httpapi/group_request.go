@@ -20,9 +20,20 @@ const (
 	readKind
 	positionKind
 	producerKind
-	previousAppendKind // the request's offset is NamedProducer.LastMappedGroupCount
-	timestampKind      // the request's offset is the timestamp
+	previousAppendKind  // the request's offset is NamedProducer.LastMappedGroupCount
+	timestampKind       // the request's offset is the timestamp
+	uncommittedReadKind // readKind with open and aborted transactions, from version.Cluster5 on
 )
+
+func (k requestKind) isRead() bool { return k == readKind || k == uncommittedReadKind }
+
+// getReadEnd returns the offset from which a read of this kind has nothing to return yet.
+func (k requestKind) getReadEnd(logEnd, stableEnd int64) int64 {
+	if k == uncommittedReadKind {
+		return logEnd
+	}
+	return stableEnd
+}
 
 // groupRequest is one operation on a group, run on this node or forwarded to another.
 type groupRequest struct {
@@ -70,10 +81,11 @@ func (r *groupRequest) start(local Node, done func(groupResponse)) {
 				done(groupResponse{err: result.Err, offset: result.BaseOffset, isDuplicate: result.IsDuplicate})
 			},
 		})
-	case readKind:
+	case readKind, uncommittedReadKind:
 		read := &node.ReadRequest{
 			Groups:      []node.GroupRead{{Group: r.group, Offset: r.offset, MaxBytes: r.maxBytes, Term: node.NoTerm}},
 			Consistency: r.consistency, MinBytes: 1, MaxBytes: r.maxBytes, MaxWait: r.timeout, Memory: r.memory,
+			IsCommittedOnly: r.kind == readKind,
 		}
 		read.Done = func() {
 			result := &read.Groups[0]
@@ -160,7 +172,7 @@ func decodeGroupRequest(payload []byte) (*groupRequest, error) {
 	switch {
 	case r.Err != nil:
 		return nil, r.Err
-	case request.kind > timestampKind || request.consistency > node.Local,
+	case request.kind > uncommittedReadKind || request.consistency > node.Local,
 		(request.kind == producerKind || request.kind == previousAppendKind) && request.producer == nil:
 		return nil, wire.ErrMalformed
 	case request.kind == appendKind:
@@ -190,6 +202,9 @@ func (r *groupResponse) encode() []byte {
 	for _, chunk := range r.chunks {
 		w.PutBytes(chunk)
 	}
+	if r.position.StableEnd != r.position.LogEnd {
+		w.PutInt(r.position.StableEnd)
+	}
 	return w.Buffer
 }
 
@@ -207,6 +222,9 @@ func decodeGroupResponse(payload []byte) (groupResponse, error) {
 	}
 	for range r.GetCount() {
 		response.chunks = append(response.chunks, r.GetBytes())
+	}
+	if response.position.StableEnd = response.position.LogEnd; len(r.Buffer) > 0 {
+		response.position.StableEnd = r.GetInt()
 	}
 	return response, r.Err
 }

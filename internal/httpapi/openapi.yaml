@@ -130,7 +130,7 @@ paths:
     get:
       operationId: readRecords
       summary: Read a range of a partition
-      description: A page may be shorter than its limits, or empty. Continue at next_offset, with the page's topic_id, until it reaches log_end.
+      description: A page may be shorter than its limits, or empty. Continue at next_offset, with the page's topic_id, until it reaches stable_end (log_end with isolation=read_uncommitted).
       parameters:
         - $ref: "#/components/parameters/topic"
         - $ref: "#/components/parameters/partitionPath"
@@ -138,6 +138,7 @@ paths:
         - $ref: "#/components/parameters/topic_id"
         - $ref: "#/components/parameters/consistency"
         - $ref: "#/components/parameters/min_offset"
+        - $ref: "#/components/parameters/isolation"
         - $ref: "#/components/parameters/encoding"
         - $ref: "#/components/parameters/timeout_ms"
         - $ref: "#/components/parameters/keyFilter"
@@ -175,6 +176,7 @@ paths:
         - $ref: "#/components/parameters/topic_id"
         - $ref: "#/components/parameters/consistency"
         - $ref: "#/components/parameters/min_offset"
+        - $ref: "#/components/parameters/isolation"
         - $ref: "#/components/parameters/encoding"
         - $ref: "#/components/parameters/timeout_ms"
         - $ref: "#/components/parameters/keyFilter"
@@ -294,6 +296,13 @@ components:
         A linearizable read reflects every acknowledged append. A local read is answered by this node's replica, or
         by another node's if it has none; it needs no leader and may be stale.
       schema: {enum: [linearizable, local], default: linearizable}
+    isolation:
+      name: isolation
+      in: query
+      description: >-
+        read_committed omits the records of aborted Kafka transactions, and ends at stable_end, which is also what offset=end then means.
+        read_uncommitted returns all records up to log_end. Neither returns a transaction's marker, which takes one offset.
+      schema: {type: string, enum: [read_committed, read_uncommitted], default: read_committed}
     min_offset:
       name: min_offset
       in: query
@@ -355,7 +364,7 @@ components:
       pattern: "^[0-9a-f]{32}$"
     Position:
       type: object
-      required: [topic_id, partition, next_offset, is_compacted, node, is_leader, term, applied_index, log_start, log_end, compaction_point]
+      required: [topic_id, partition, next_offset, is_compacted, node, is_leader, term, applied_index, log_start, log_end, stable_end, compaction_point]
       properties:
         topic_id: {$ref: "#/components/schemas/TopicID"}
         partition: {type: integer}
@@ -367,6 +376,7 @@ components:
         applied_index: {type: integer, format: int64, description: The replica's applied Raft index.}
         log_start: {type: integer, format: int64}
         log_end: {type: integer, format: int64, description: The offset after the last one that the replica has applied.}
+        stable_end: {type: integer, format: int64, description: "The first offset of an open Kafka transaction, or else log_end."}
         compaction_point: {type: integer, format: int64}
     Error:
       type: object

@@ -14,6 +14,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/memory"
 	"pacelog/internal/node"
+	"pacelog/internal/version"
 )
 
 // The values of the offset parameter that are resolved with a lookup.
@@ -23,7 +24,7 @@ const (
 )
 
 var (
-	tailParameters = []string{"offset", "topic_id", "consistency", "min_offset", "encoding", "timeout_ms", "key", "key_base64", "since_ms", "until_ms"}
+	tailParameters = []string{"offset", "topic_id", "consistency", "min_offset", "encoding", "timeout_ms", "key", "key_base64", "since_ms", "until_ms", "isolation"}
 	readParameters = slices.Concat(tailParameters, []string{"limit", "max_bytes", "wait_ms"})
 )
 
@@ -43,6 +44,14 @@ type cursor struct {
 	nextOffset  int64
 	// eventIDSuffix follows the offset in a tail's event IDs.
 	eventIDSuffix string
+	isUncommitted bool // includes open and aborted transactions
+}
+
+func (c *cursor) getReadKind() requestKind {
+	if c.isUncommitted {
+		return uncommittedReadKind
+	}
+	return readKind
 }
 
 // pageLimits bounds one page. Its first record is returned whatever its size.
@@ -67,6 +76,7 @@ type pageLabel struct {
 	AppliedIndex    uint64   `json:"applied_index"`
 	LogStart        int64    `json:"log_start"`
 	LogEnd          int64    `json:"log_end"`
+	StableEnd       int64    `json:"stable_end"`
 	CompactionPoint int64    `json:"compaction_point"`
 }
 
@@ -88,6 +98,8 @@ func (s *Server) newCursor(w http.ResponseWriter, r *http.Request, principal *au
 	if query.getChoice("consistency", "linearizable", "local") == "local" {
 		c.consistency = node.Local
 	}
+	// Before version.Cluster5 the two are equal, and a peer may know only the first.
+	c.isUncommitted = query.getChoice("isolation", "read_committed", "read_uncommitted") == "read_uncommitted" && s.config.Node.GetCatalog().ClusterVersion >= version.Cluster5
 	switch query.values.Get("offset") {
 	case "start":
 		c.nextOffset = startOffset
@@ -133,7 +145,7 @@ func (c *cursor) resolveOffset(ctx context.Context) *apiError {
 	if c.nextOffset == startOffset && c.filter.minTimestamp > 0 {
 		response, failure := c.runRequest(ctx, groupRequest{kind: timestampKind, offset: c.filter.minTimestamp})
 		if c.nextOffset = response.offset; response.offset < 0 {
-			c.nextOffset = response.position.LogEnd
+			c.nextOffset = c.getReadKind().getReadEnd(response.position.LogEnd, response.position.StableEnd)
 		}
 		return failure
 	}
@@ -141,7 +153,7 @@ func (c *cursor) resolveOffset(ctx context.Context) *apiError {
 	if c.nextOffset == startOffset {
 		c.nextOffset = response.position.LogStart
 	} else {
-		c.nextOffset = response.position.LogEnd
+		c.nextOffset = c.getReadKind().getReadEnd(response.position.LogEnd, response.position.StableEnd)
 	}
 	return failure
 }
@@ -165,7 +177,7 @@ func (c *cursor) readPage(ctx context.Context, prefix string, limits pageLimits,
 	// An attempt that lacks memory drops what it has read, and waits for a larger reservation.
 	for ; ; limits.wait = 0 {
 		response, failure := c.runRequest(ctx, groupRequest{
-			kind: readKind, offset: c.nextOffset, maxBytes: limits.maxBytes, timeout: limits.wait, isShareable: limits.isShareable,
+			kind: c.getReadKind(), offset: c.nextOffset, maxBytes: limits.maxBytes, timeout: limits.wait, isShareable: limits.isShareable,
 		})
 		if failure != nil && isAtStart && c.nextOffset < response.position.LogStart {
 			if c.nextOffset = response.position.LogStart; time.Now().Before(deadline) {
@@ -198,7 +210,7 @@ func (c *cursor) advanceOffset(response *groupResponse, nextOffset int64) pageLa
 	label := pageLabel{
 		TopicID: formatTopicID(c.target.topic), Partition: c.target.index, NextOffset: nextOffset, IsCompacted: c.nextOffset < position.CompactionPoint,
 		Node: response.node, IsLeader: position.HasLeaderRole, Term: position.Term, AppliedIndex: position.AppliedIndex,
-		LogStart: position.LogStart, LogEnd: position.LogEnd, CompactionPoint: position.CompactionPoint,
+		LogStart: position.LogStart, LogEnd: position.LogEnd, StableEnd: position.StableEnd, CompactionPoint: position.CompactionPoint,
 	}
 	c.nextOffset = nextOffset
 	return label
@@ -241,6 +253,10 @@ func (c *cursor) renderRecords(prefix string, response *groupResponse, limits pa
 	}
 	for _, chunk := range response.chunks {
 		for stored := range batch.Split(chunk) {
+			if stored.IsControl() {
+				offset = max(offset, stored.GetNextOffset())
+				continue
+			}
 			err := stored.VisitRecords(visitRecord)
 			if isFull && offset == c.nextOffset {
 				return nil, 0, memory.ErrExhausted

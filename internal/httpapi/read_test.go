@@ -53,12 +53,12 @@ func TestPagesStopInsideABatchAndCarryTheirLabel(t *testing.T) {
 
 	topicID := formatTopicID(cluster.GetCatalog().Topics["events"])
 	page := decodeResponse[testPage](follower.sendGet(readPath + "?offset=1&limit=2"))
-	require.Equal(t, pageLabel{TopicID: topicID, NextOffset: 3, IsCompacted: true, Node: 1, IsLeader: true, Term: 4, AppliedIndex: 2, LogEnd: 4, CompactionPoint: 2}, page.pageLabel)
+	require.Equal(t, pageLabel{TopicID: topicID, NextOffset: 3, IsCompacted: true, Node: 1, IsLeader: true, Term: 4, AppliedIndex: 2, LogEnd: 4, StableEnd: 4, CompactionPoint: 2}, page.pageLabel)
 	require.Len(t, page.Records, 2)
 	require.Equal(t, "b", page.Records[0].Value)
 
 	page = decodeResponse[testPage](follower.sendGet(readPath + "?offset=2&max_bytes=1&consistency=local"))
-	require.Equal(t, pageLabel{TopicID: topicID, NextOffset: 3, Node: 2, Term: 4, AppliedIndex: 2, LogEnd: 4, CompactionPoint: 2}, page.pageLabel)
+	require.Equal(t, pageLabel{TopicID: topicID, NextOffset: 3, Node: 2, Term: 4, AppliedIndex: 2, LogEnd: 4, StableEnd: 4, CompactionPoint: 2}, page.pageLabel)
 
 	require.Empty(t, decodeResponse[testPage](follower.sendGet(readPath+"?offset=end")).Records)
 	follower.sendGet(readPath+"?offset=5").requireError(errOffsetOutOfRange, "offset 5 is outside")

@@ -90,7 +90,7 @@ func (p *parameters) parseLastEventID(eventID string) int64 {
 // it returns a comment, which tests the connection.
 func (c *cursor) awaitEvents(ctx context.Context, previous pageLabel) ([]byte, pageLabel, *apiError) {
 	limits := pageLimits{maxBytes: maxLiveReadBytes, wait: tailHeartbeat, isShareable: true}
-	if previous.NextOffset < previous.LogEnd {
+	if previous.NextOffset < c.getReadKind().getReadEnd(previous.LogEnd, previous.StableEnd) {
 		limits = pageLimits{maxBytes: defaultReadBytes}
 	}
 	events, label, failure := c.readEvents(ctx, limits)

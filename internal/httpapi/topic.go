@@ -52,7 +52,7 @@ func (s *Server) findTopic(ctx context.Context, name string, principal *auth.Pri
 	}); failure != nil {
 		return nil, failure
 	}
-	if name == controller.OffsetsTopic && right == auth.Produce {
+	if controller.IsInternalTopic(name) && right == auth.Produce {
 		return nil, newError(errForbidden, "topic %q is internal", name)
 	}
 	return s.findCatalogTopic(name)

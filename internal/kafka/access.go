@@ -19,7 +19,7 @@ var (
 	errUnknownPartition  = refuse(kerr.UnknownTopicOrPartition, "the topic has no such partition")
 	errUnknownTopicID    = refuse(kerr.UnknownTopicID, "no topic has this ID")
 	errCatalogLoading    = refuse(kerr.NotLeaderForPartition, "this node is still loading the list of topics")
-	errInternalTopic     = refuse(kerr.InvalidTopicException, controller.OffsetsTopic+" is written by the server only")
+	errInternalTopic     = refuse(kerr.InvalidTopicException, "the topic is internal, and written by the server only")
 	errRightsUnconfirmed = fmt.Errorf("the user lacks the right in this node's catalog, which may be outdated: %w", node.ErrUnavailable)
 )
 

@@ -17,9 +17,7 @@ func (c *call) handleAPIVersions(request *kmsg.ApiVersionsRequest) *kmsg.ApiVers
 	response := kmsg.NewPtrApiVersionsResponse()
 	c.server.addFeatures(response)
 	for _, key := range slices.Sorted(maps.Keys(c.server.apis)) {
-		if !slices.Contains(transactionKeys, kmsg.Key(key)) {
-			response.ApiKeys = append(response.ApiKeys, c.describeAPI(key))
-		}
+		response.ApiKeys = append(response.ApiKeys, c.describeAPI(key))
 	}
 	return response
 }

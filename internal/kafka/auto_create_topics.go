@@ -18,7 +18,7 @@ func (c *call) createMissingTopics(request *kmsg.MetadataRequest) {
 	}
 	var names []string
 	for _, requested := range request.Topics {
-		if name := requested.Topic; name != nil && catalog.Topics[*name] == nil && len(names) < maxAutoCreatedTopics && *name != controller.OffsetsTopic &&
+		if name := requested.Topic; name != nil && catalog.Topics[*name] == nil && len(names) < maxAutoCreatedTopics && !controller.IsInternalTopic(*name) &&
 			controller.ValidateTopicName(*name) == nil && catalog.CheckNameIsFree(*name) == nil && c.principal.IsAllowed(auth.Create, *name) {
 			names = append(names, *name)
 		}

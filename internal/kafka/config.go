@@ -39,6 +39,7 @@ type Node interface {
 	ListViewChanges(sequence uint64) node.ViewChanges
 	ConfirmLiveness(nodes []ids.Node, done func(error))
 	AllocateProducerID() int64
+	GetTransactions() node.Transactions
 	GetReport(includeReplica func(ids.Group) bool, done func(*node.Report))
 	DeleteRecords(group ids.Group, offset int64, openTime time.Duration, done func(error))
 }

@@ -43,7 +43,7 @@ func TestMalformedRequestClosesItsConnectionAndWritesNothing(t *testing.T) {
 		"negative size":       {0xff, 0xff, 0xff, 0xff},
 		"empty":               addSize(nil),
 		"unknown API":         addSize([]byte{0x7f, 0, 0, 0, 0, 0, 0, 0, 0, 0}),
-		"unsupported API":     kafkatest.EncodeRequest(kmsg.NewPtrDescribeTransactionsRequest(), 0),
+		"unsupported API":     kafkatest.EncodeRequest(kmsg.NewPtrAllocateProducerIDsRequest(), 0),
 		"unsupported version": kafkatest.EncodeRequest(newProduce(13, testTopic, 0, buildBatch(10)), 0),
 		"oversized for API":   kafkatest.EncodeRequest(&kmsg.HeartbeatRequest{Group: string(make([]byte, 20_000))}, 0),
 		"truncated Produce":   addSize(body[:len(body)-20]),

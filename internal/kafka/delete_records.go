@@ -62,7 +62,7 @@ func (c *call) findTruncatableTopic(name string) (*controller.Topic, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case name == controller.OffsetsTopic:
+	case controller.IsInternalTopic(name):
 		return nil, errInternalTopic
 	}
 	return topic, c.checkTopicIdentity(name)

@@ -42,7 +42,7 @@ func listAPIs() map[int16]api {
 	const small, names, partitions = maxSmallRequestBytes, maxNameListBytes, maxPartitionListBytes
 	apis := map[int16]api{}
 	for key, description := range map[kmsg.Key]api{
-		kmsg.Produce:                    {0, 11, maxProduceBytes, nil}, // see admitProduce
+		kmsg.Produce:                    {0, 12, maxProduceBytes, nil}, // see admitProduce
 		kmsg.Fetch:                      {4, 16, partitions, encodeWith((*call).handleFetch)},
 		kmsg.ListOffsets:                {1, 7, partitions, respondWith((*call).handleListOffsets)},
 		kmsg.Metadata:                   {0, 12, names, encodeWith((*call).handleMetadata)},
@@ -60,7 +60,6 @@ func listAPIs() map[int16]api {
 		kmsg.CreateTopics:               {0, 7, names, respondWith((*call).handleCreateTopics)},
 		kmsg.DeleteTopics:               {0, 6, names, respondWith((*call).handleDeleteTopics)},
 		kmsg.DeleteRecords:              {0, 2, names, respondWith((*call).handleDeleteRecords)},
-		kmsg.InitProducerID:             {0, 4, small, respondWith((*call).handleInitProducerID)},
 		kmsg.OffsetForLeaderEpoch:       {2, 4, partitions, respondWith((*call).handleOffsetForLeaderEpoch)},
 		kmsg.DescribeConfigs:            {0, 4, names, respondWith((*call).handleDescribeConfigs)},
 		kmsg.AlterConfigs:               {0, 2, names, respondWith((*call).handleAlterConfigs)},
@@ -74,15 +73,14 @@ func listAPIs() map[int16]api {
 		kmsg.DescribeLogDirs:            {0, 4, names, respondWith((*call).handleDescribeLogDirs)},
 		kmsg.DescribeClientQuotas:       {0, 1, small, respondWith((*call).handleDescribeClientQuotas)},
 
-		kmsg.AlterClientQuotas:  {0, 1, names, respondWith((*call).refuseAlterClientQuotas)},
-		kmsg.AddPartitionsToTxn: {0, 3, names, respondWith((*call).refuseAddPartitionsToTxn)},
-		kmsg.AddOffsetsToTxn:    {0, 3, small, respondWith((*call).refuseAddOffsetsToTxn)},
-		kmsg.EndTxn:             {0, 3, small, respondWith((*call).refuseEndTxn)},
-		kmsg.TxnOffsetCommit:    {0, 3, names, respondWith((*call).refuseTxnOffsetCommit)},
+		kmsg.AlterClientQuotas: {0, 1, names, respondWith((*call).refuseAlterClientQuotas)},
 	} {
 		apis[key.Int16()] = description
 	}
 	for key, description := range listClusterAPIs() {
+		apis[key.Int16()] = description
+	}
+	for key, description := range listTransactionAPIs() {
 		apis[key.Int16()] = description
 	}
 	return apis

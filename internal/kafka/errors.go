@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/node"
+	"pacelog/internal/node/transactions"
 	"pacelog/internal/replica"
 )
 
@@ -46,6 +47,11 @@ var appendErrors = []errorMapping{
 	{replica.ErrDuplicate, kerr.DuplicateSequenceNumber},
 	{replica.ErrFencedEpoch, kerr.InvalidProducerEpoch},
 	{replica.ErrProducerOwner, kerr.PolicyViolation},
+	{node.ErrTransactionState, kerr.InvalidTxnState},
+	{node.ErrUnknownTransactionalID, kerr.InvalidProducerIDMapping},
+	{node.ErrCoordinatorUnavailable, kerr.NotEnoughReplicas},
+	{replica.ErrTooManyTransactions, kerr.NotEnoughReplicas},
+	{transactions.ErrTooManyGroups, kerr.PolicyViolation},
 	{batch.ErrCorrupt, kerr.CorruptMessage},
 	{batch.ErrInvalidTimestamp, kerr.InvalidTimestamp},
 	{batch.ErrInvalidRecord, kerr.InvalidRecord},

@@ -246,6 +246,7 @@ func (n *fakeNode) getPosition(group ids.Group, term int64) (node.Position, erro
 	position := node.Position{Term: n.term, IsLeader: true}
 	if log := n.logs[group]; len(log) > 0 {
 		position.LogEnd = log[len(log)-1].GetNextOffset()
+		position.StableEnd = position.LogEnd
 	}
 	switch {
 	case term != node.NoTerm && uint64(term) < n.term:

@@ -10,7 +10,7 @@ import (
 	"pacelog/internal/version"
 )
 
-// clusterVersionFeature is the only feature. Its level is the cluster version.
+// clusterVersionFeature is the only feature that can be updated. Its level is the cluster version.
 const clusterVersionFeature = "pacelog.version"
 
 const upgradeTypeUpgrade = 1
@@ -22,6 +22,12 @@ func (s *Server) addFeatures(response *kmsg.ApiVersionsResponse) {
 		kmsg.ApiVersionsResponseSupportedFeature{Name: clusterVersionFeature, MinVersion: int16(version.OldestCluster), MaxVersion: int16(version.NewestCluster)})
 	response.FinalizedFeatures = append(response.FinalizedFeatures,
 		kmsg.ApiVersionsResponseFinalizedFeature{Name: clusterVersionFeature, MinVersionLevel: level, MaxVersionLevel: level})
+	response.SupportedFeatures = append(response.SupportedFeatures,
+		kmsg.ApiVersionsResponseSupportedFeature{Name: transactionVersionFeature, MinVersion: transactionVersion, MaxVersion: transactionVersion})
+	if level >= int16(version.Cluster5) {
+		response.FinalizedFeatures = append(response.FinalizedFeatures,
+			kmsg.ApiVersionsResponseFinalizedFeature{Name: transactionVersionFeature, MinVersionLevel: transactionVersion, MaxVersionLevel: transactionVersion})
+	}
 	response.FinalizedFeaturesEpoch = int64(level)
 }
 
@@ -45,7 +51,7 @@ func (c *call) updateFeatures(request *kmsg.UpdateFeaturesRequest) error {
 	for _, update := range request.FeatureUpdates {
 		switch level := int(update.MaxVersionLevel); {
 		case update.Feature != clusterVersionFeature:
-			return refuse(kerr.InvalidUpdateVersion, fmt.Sprintf("feature %.80q is unknown; the only one is %s", update.Feature, clusterVersionFeature))
+			return refuse(kerr.InvalidUpdateVersion, fmt.Sprintf("feature %.80q cannot be updated; the only one that can is %s", update.Feature, clusterVersionFeature))
 		case level != int(catalog.ClusterVersion) && level != int(version.NewestCluster):
 			return refuse(kerr.InvalidUpdateVersion, fmt.Sprintf("%s is %d and can only rise, to %d; it cannot become %d",
 				clusterVersionFeature, catalog.ClusterVersion, version.NewestCluster, level))

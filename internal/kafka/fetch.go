@@ -28,6 +28,9 @@ const (
 	// fetchTopicBytes is typical for a topic in a response, without its partitions.
 	fetchTopicBytes = 64
 
+	// readCommitted is the isolation level of a Fetch or ListOffsets that must not see open or aborted transactions.
+	readCommitted = 1
+
 	maxFetchWait = 30 * time.Second
 	// maxCompactedEndWait replaces it where the response would be a batch without records. kafka-go returns to offset 1
 	// if that arrives before its own wait ends.
@@ -152,11 +155,12 @@ func (c *call) planFetch(request *kmsg.FetchRequest, laggingNodes []ids.Node) *f
 	plan := fetchPlans.Get().(*fetchPlan)
 	read := &plan.read
 	*read = node.ReadRequest{
-		Groups:      read.Groups,
-		Consistency: node.Linearizable,
-		MinBytes:    max(0, int(request.MinBytes)),
-		MaxBytes:    min(max(1, int(request.MaxBytes)), maxFetchLimitBytes),
-		MaxWait:     clampTimeout(request.MaxWaitMillis, 0, maxFetchWait),
+		Groups:          read.Groups,
+		Consistency:     node.Linearizable,
+		MinBytes:        max(0, int(request.MinBytes)),
+		MaxBytes:        min(max(1, int(request.MaxBytes)), maxFetchLimitBytes),
+		MaxWait:         clampTimeout(request.MaxWaitMillis, 0, maxFetchWait),
+		IsCommittedOnly: request.IsolationLevel == readCommitted,
 		// KafkaJS and kafka-go do not advance past a batch without records, and would repeat the fetch at once.
 		WaitAtCompactedEnd: true,
 	}
@@ -338,10 +342,10 @@ func (c *call) encodeFetchPartition(request *kmsg.FetchRequest, result *node.Gro
 	if code == 0 && c.takeFetchNotice() {
 		code, result = getReadErrorCode(errFailureNotice), &node.GroupRead{}
 	}
-	logStart, logEnd, chunks := result.Position.LogStart, result.Position.LogEnd, result.Chunks
+	logStart, stableEnd, logEnd, chunks := result.Position.LogStart, result.Position.StableEnd, result.Position.LogEnd, result.Chunks
 	switch {
 	case code != 0:
-		logStart, logEnd, chunks, preferredReplica = -1, -1, nil, ids.NoNode
+		logStart, stableEnd, logEnd, chunks, preferredReplica = -1, -1, -1, nil, ids.NoNode
 	case preferredReplica != ids.NoNode:
 		chunks = nil
 	case len(chunks) == 0 && result.NextOffset > result.Offset &&
@@ -360,12 +364,12 @@ func (c *call) encodeFetchPartition(request *kmsg.FetchRequest, result *node.Gro
 		code, preferredReplica = 0, leader
 	}
 	e.writeInt16(code)
-	e.writeInt64(logEnd) // high watermark
-	e.writeInt64(logEnd) // last stable offset
+	e.writeInt64(logEnd)    // high watermark
+	e.writeInt64(stableEnd) // last stable offset
 	if c.version >= 5 {
 		e.writeInt64(logStart)
 	}
-	e.writeLength(0) // aborted transactions
+	e.writeLength(0) // aborted transactions: the node has removed their batches
 	if c.version >= 11 {
 		e.writeInt32(int32(preferredReplica))
 	}

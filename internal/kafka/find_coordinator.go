@@ -45,16 +45,10 @@ func (c *call) handleFindCoordinator(request *kmsg.FindCoordinatorRequest) *kmsg
 
 func (c *call) findCoordinator(ctx context.Context, coordinatorType int8, key string) (broker, error) {
 	switch {
-	case coordinatorType == coordinatorTypeTransaction && c.version < 3 && !c.hasTrait(retriesUnsupportedVersion):
-		// KafkaJS hides every error of this request, so the refusal is left to InitProducerId.
-		if b, isAlive := c.server.getTopology().findBroker(c.server.node.GetID()); isAlive {
-			return b, nil
-		}
-		fallthrough
 	case coordinatorType == coordinatorTypeTransaction:
-		return broker{}, c.getTransactionsError()
+		return c.findTransactionCoordinator(ctx, key)
 	case coordinatorType != coordinatorTypeGroup:
-		return broker{}, refuse(kerr.InvalidRequest, "only consumer groups have coordinators")
+		return broker{}, refuse(kerr.InvalidRequest, "only consumer groups and transactional IDs have coordinators")
 	case !c.principal.CanUseConsumerGroup(key):
 		denial := c.denyRequest(errGroupDenied)
 		return broker{}, &refusal{getGroupDenialCode(denial), denial.Error()}

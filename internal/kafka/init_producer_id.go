@@ -7,11 +7,14 @@ import (
 	"pacelog/internal/auth"
 )
 
-// handleInitProducerID always issues a new ID with epoch 0, as Kafka does without a transactional ID.
+// handleInitProducerID issues a new ID with epoch 0 unless the request has a transactional ID, as Kafka does.
 func (c *call) handleInitProducerID(request *kmsg.InitProducerIDRequest) *kmsg.InitProducerIDResponse {
 	response := &kmsg.InitProducerIDResponse{ProducerID: -1, ProducerEpoch: -1}
 	if request.TransactionalID != nil {
-		response.ErrorCode = getAppendErrorCode(c.getTransactionsError())
+		producer, err := c.initTransactionalProducer(request)
+		if response.ErrorCode = c.getTransactionCode(err, 4); err == nil {
+			response.ProducerID, response.ProducerEpoch = producer.ID, producer.Epoch
+		}
 	} else if !c.principal.IsAllowedAny(auth.Produce) {
 		c.auditDenial(refuse(kerr.ClusterAuthorizationFailed, "the user lacks the produce right on any topic"))
 		c.resetIfDenialMayBeOutdated()

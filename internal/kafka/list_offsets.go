@@ -44,7 +44,14 @@ func (c *call) handleListOffsets(request *kmsg.ListOffsetsRequest) *kmsg.ListOff
 				result.ErrorCode = kerr.UnsupportedVersion.Code // the offsets of tiered storage
 				continue
 			}
-			c.startLookup(&pending, lookup, func(found node.LookupResult) { c.fillListedOffset(result, requested.Timestamp, found) })
+			c.startLookup(&pending, lookup, func(found node.LookupResult) {
+				if request.IsolationLevel == readCommitted {
+					if found.Position.LogEnd = found.Position.StableEnd; found.Offset >= found.Position.StableEnd {
+						found.Offset = -1
+					}
+				}
+				c.fillListedOffset(result, requested.Timestamp, found)
+			})
 		}
 	}
 	pending.waitForAll()

@@ -267,7 +267,7 @@ func (c *call) writeMetadataTopic(t *topology, topic metadataTopic, includesOper
 		e.writeUUID(topic.requestedID)
 	}
 	if c.version >= 1 {
-		e.writeBool(topic.topic != nil && topic.topic.Name == controller.OffsetsTopic)
+		e.writeBool(topic.topic != nil && controller.IsInternalTopic(topic.topic.Name))
 	}
 	if topic.topic == nil {
 		e.writeLength(0)

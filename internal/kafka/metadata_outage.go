@@ -57,7 +57,7 @@ func (c *call) isStoppedByUnconfirmedTopic(t *topology, request *kmsg.MetadataRe
 	if c.hasTrait(stopsAtUnconfirmedTopic) {
 		// For a pattern it asks for all topics, of which an unrelated one may be offline.
 		isPartialList := request.Topics == nil && slices.ContainsFunc(topics, func(topic metadataTopic) bool {
-			return topic.topic != nil && topic.topic.Name != controller.OffsetsTopic
+			return topic.topic != nil && !controller.IsInternalTopic(topic.topic.Name)
 		})
 		return !isPartialList || c.server.mayTopicsBeLedElsewhere(t)
 	}

@@ -35,12 +35,13 @@ var (
 
 // produce is a Produce request from its admission until its response is written.
 type produce struct {
-	connection *connection
-	header     requestHeader
-	acks       int16
-	clientID   string
-	reserved   memory.Reservation
-	frameBytes int
+	connection      *connection
+	header          requestHeader
+	acks            int16
+	clientID        string
+	transactionalID string // empty if the request has none
+	reserved        memory.Reservation
+	frameBytes      int
 	// copyBytes are reserved during admission for copies of batches, and expandedBytes for decompressed batches.
 	copyBytes, expandedBytes int
 	recordErrorCount         int // of all partitions
@@ -73,7 +74,7 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 	c.server.metrics.produceRequests.Inc()
 	header, d := c.readHeader(frame)
 	p := &produce{connection: c, header: header, clientID: c.clientID, reserved: reserved, frameBytes: len(frame)}
-	timeout, isTransactional, err := p.decode(&d)
+	timeout, err := p.decode(&d)
 	if len(c.refused) >= maxRefusedSequences {
 		err = fmt.Errorf("%w: %d refused batches were not sent again", errBadRequest, len(c.refused))
 	}
@@ -90,10 +91,10 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 	switch {
 	case header.version < 3:
 		requestErr = errOldProduceVersion
-	case isTransactional:
-		requestErr = c.getTransactionsError()
 	case p.acks < -1 || p.acks > 1:
 		requestErr = errInvalidAcks
+	case p.transactionalID != "":
+		requestErr = c.checkTransactionalProduce(p)
 	}
 
 	p.pendingCount.Store(1)
@@ -137,12 +138,11 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 }
 
 // decode reads the whole request before any of it is admitted, so that a malformed one writes nothing.
-func (p *produce) decode(d *decoder) (timeout time.Duration, isTransactional bool, err error) {
+func (p *produce) decode(d *decoder) (timeout time.Duration, err error) {
 	d.isFlexible = p.header.version >= 9
 	d.skipTags()
 	if p.header.version >= 3 {
-		transactionalID := d.readNullableString()
-		isTransactional = transactionalID != ""
+		p.transactionalID = strings.Clone(d.readNullableString())
 	}
 	p.acks = d.Int16()
 	if timeout = clampTimeout(d.Int32(), minAppendTimeout, maxAppendTimeout); p.acks == 0 {
@@ -153,7 +153,7 @@ func (p *produce) decode(d *decoder) (timeout time.Duration, isTransactional boo
 		topicName := d.readNullableString()
 		partitionCount := d.readArrayLength()
 		if len(p.partitions)+partitionCount > maxProducePartitions {
-			return 0, false, fmt.Errorf("%w: Produce has more than %d partitions", errBadRequest, maxProducePartitions)
+			return 0, fmt.Errorf("%w: Produce has more than %d partitions", errBadRequest, maxProducePartitions)
 		}
 		for ; partitionCount > 0 && d.Ok(); partitionCount-- {
 			partition := producePartition{topicName: topicName, index: d.Int32(), records: d.readNullableBytes(), appendTime: -1}
@@ -167,9 +167,9 @@ func (p *produce) decode(d *decoder) (timeout time.Duration, isTransactional boo
 		clear(p.storage[:]) // its outdated copy would keep the frame alive
 	}
 	if d.skipTags(); !d.Ok() || len(d.Src) > 0 {
-		return 0, false, fmt.Errorf("%w: Produce version %d is malformed", errBadRequest, p.header.version)
+		return 0, fmt.Errorf("%w: Produce version %d is malformed", errBadRequest, p.header.version)
 	}
-	return timeout, isTransactional, nil
+	return timeout, nil
 }
 
 // getDeclaredRecordCount needs only the header of an unvalidated batch. It returns at least 1.
@@ -184,7 +184,7 @@ func (c *connection) findProduceTopic(name string, requestErr error) (*controlle
 	if requestErr != nil {
 		return nil, requestErr
 	}
-	if name == controller.OffsetsTopic {
+	if controller.IsInternalTopic(name) {
 		return nil, errInternalTopic
 	}
 	return c.findTopic(auth.Produce, name)
@@ -222,6 +222,8 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 		SkippedSequence:  c.getSkippedSequence(partition),
 		Refusal:          settingsErr,
 		Owner:            c.principal.Owner,
+		TransactionalID:  p.transactionalID,
+		JoinsTransaction: p.header.version >= minJoiningProduceVersion,
 		Stream:           &c.appendStream,
 		Timeout:          timeout,
 		WaitForAdmission: p.acks == 0,

@@ -37,7 +37,7 @@ func (p *produce) prepareBatch(records batch.Batch, config *controller.TopicConf
 		needsCopy = needsCopy && records.IsCompressed()
 	}
 	rules := config.GetRecordRules(time.Now)
-	if isSentCompressed {
+	if rules.IsTransactional = p.transactionalID != ""; isSentCompressed {
 		rules.MaxRecordBytes = config.MaxDecompressedRecordBytes
 	}
 	fingerprint, err := rules.Validate(records)

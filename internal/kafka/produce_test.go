@@ -106,17 +106,14 @@ func TestProduceRefusesBadBatchesSeparately(t *testing.T) {
 	require.Zero(t, h.node.countBatches(h.getGroup(1)))
 }
 
-func TestTransactionsAreRefused(t *testing.T) {
+func TestTransactionsAreRefusedBeforeTheUpgradeIsFinalized(t *testing.T) {
 	c := startHarness(t).connect()
 	request := newProduce(11, testTopic, 0, buildBatch(10))
 	request.TransactionID = new("t")
-	for _, code := range []int16{
-		c.produce(request).ErrorCode,
-		exchange[*kmsg.InitProducerIDResponse](c, &kmsg.InitProducerIDRequest{Version: 4, TransactionalID: new("t")}).ErrorCode,
-		exchange[*kmsg.FindCoordinatorResponse](c, &kmsg.FindCoordinatorRequest{Version: 3, CoordinatorKey: "t", CoordinatorType: 1}).ErrorCode,
-	} {
-		requireCode(t, kerr.UnsupportedVersion, code)
-	}
+	requireCode(t, kerr.InvalidRecord, c.produce(request).ErrorCode)
+	found := exchange[*kmsg.FindCoordinatorResponse](c, &kmsg.FindCoordinatorRequest{Version: 3, CoordinatorKey: "t", CoordinatorType: 1})
+	requireCode(t, kerr.UnsupportedVersion, found.ErrorCode)
+	require.Contains(t, *found.ErrorMessage, "finalize-upgrade")
 }
 
 func TestFollowerHintsAtTheLeader(t *testing.T) {

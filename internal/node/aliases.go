@@ -56,34 +56,38 @@ type (
 
 // The constants of the node's API.
 const (
-	Linearizable         = access.Linearizable
-	LeaderOrFollower     = access.LeaderOrFollower
-	Local                = access.Local
-	NoTerm               = access.NoTerm
-	CauseSequenceGap     = appends.CauseSequenceGap
-	LookupPosition       = reads.LookupPosition
-	LookupTimestamp      = reads.LookupTimestamp
-	LookupMaxTimestamp   = reads.LookupMaxTimestamp
-	LookupTermEnd        = reads.LookupTermEnd
-	LookupProducer       = reads.LookupProducer
-	LookupPreviousAppend = reads.LookupPreviousAppend
+	Linearizable          = access.Linearizable
+	LeaderOrFollower      = access.LeaderOrFollower
+	Local                 = access.Local
+	NoTerm                = access.NoTerm
+	CauseSequenceGap      = appends.CauseSequenceGap
+	LookupPosition        = reads.LookupPosition
+	LookupTimestamp       = reads.LookupTimestamp
+	LookupMaxTimestamp    = reads.LookupMaxTimestamp
+	LookupTermEnd         = reads.LookupTermEnd
+	LookupProducer        = reads.LookupProducer
+	LookupActiveProducers = reads.LookupActiveProducers
+	LookupPreviousAppend  = reads.LookupPreviousAppend
 )
 
 // The errors and variables of the node's API.
 var (
-	ErrUnknownGroup       = nodeerr.ErrUnknownGroup
-	ErrNotLeader          = nodeerr.ErrNotLeader
-	ErrOverloaded         = nodeerr.ErrOverloaded
-	ErrDiskFull           = nodeerr.ErrDiskFull
-	ErrOutcomeUnknown     = nodeerr.ErrOutcomeUnknown
-	ErrUnavailable        = nodeerr.ErrUnavailable
-	ErrOffsetOutOfRange   = nodeerr.ErrOffsetOutOfRange
-	ErrStaleTerm          = nodeerr.ErrStaleTerm
-	ErrFutureTerm         = nodeerr.ErrFutureTerm
-	ErrOutdatedConnection = nodeerr.ErrOutdatedConnection
-	ErrLostSetting        = nodeerr.ErrLostSetting
-	ErrRestart            = nodeerr.ErrRestart
-	LatencyBounds         = stats.LatencyBounds
+	ErrUnknownGroup           = nodeerr.ErrUnknownGroup
+	ErrNotLeader              = nodeerr.ErrNotLeader
+	ErrOverloaded             = nodeerr.ErrOverloaded
+	ErrDiskFull               = nodeerr.ErrDiskFull
+	ErrOutcomeUnknown         = nodeerr.ErrOutcomeUnknown
+	ErrUnavailable            = nodeerr.ErrUnavailable
+	ErrOffsetOutOfRange       = nodeerr.ErrOffsetOutOfRange
+	ErrStaleTerm              = nodeerr.ErrStaleTerm
+	ErrFutureTerm             = nodeerr.ErrFutureTerm
+	ErrOutdatedConnection     = nodeerr.ErrOutdatedConnection
+	ErrLostSetting            = nodeerr.ErrLostSetting
+	ErrRestart                = nodeerr.ErrRestart
+	ErrTransactionState       = nodeerr.ErrTransactionState
+	ErrUnknownTransactionalID = nodeerr.ErrUnknownTransactionalID
+	ErrCoordinatorUnavailable = nodeerr.ErrCoordinatorUnavailable
+	LatencyBounds             = stats.LatencyBounds
 )
 
 // ListAppendFailureCauses returns every value of appendhealth.Failure.Cause.

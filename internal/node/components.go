@@ -34,6 +34,7 @@ import (
 	"pacelog/internal/node/snapshots"
 	"pacelog/internal/node/status"
 	"pacelog/internal/node/stores"
+	"pacelog/internal/node/transactions"
 	"pacelog/internal/node/walwriter"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/vfs"
@@ -78,6 +79,8 @@ type components struct {
 	reuse     reuse.Service
 	loads     grouploads.Collector
 	snapshots snapshots.Service
+
+	transactions transactions.Service
 }
 
 // connectComponents gives each component its dependencies. No Init calls another component.
@@ -165,7 +168,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.appends.Init(n.process, appends.Dependencies{
 		Directory: &n.directory, WAL: &n.wal, Peers: &n.peers, Groups: &n.groups,
 		Routes: &n.routes, Compactor: &n.compactor, Backfill: &n.backfill, Health: &n.health, Admission: &n.admission,
-		Access: &n.access, Reads: &n.reads, Metadata: &n.metadata,
+		Access: &n.access, Reads: &n.reads, Metadata: &n.metadata, Transactions: &n.transactions,
 	})
 	n.reads.Init(n.process, reads.Dependencies{
 		CatchUp: n.catchUp, Groups: &n.groups, Stores: &n.stores, Flusher: &n.flusher, Backfill: &n.backfill,
@@ -173,7 +176,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	})
 	n.retention.Init(n.process, retention.Dependencies{
 		Peers: &n.peers, Routes: &n.routes, Stores: &n.stores, Compactor: &n.compactor, Producers: &n.producers,
-		Access: &n.access, Metadata: &n.metadata, Flusher: &n.flusher, Disk: &n.disk,
+		Access: &n.access, Metadata: &n.metadata, Flusher: &n.flusher, Disk: &n.disk, Transactions: &n.transactions,
 	})
 	n.leaders.Init(n.process, leaders.Dependencies{
 		Directory: &n.directory, Peers: &n.peers, Groups: &n.groups, Routes: &n.routes, Health: &n.health,
@@ -209,6 +212,10 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Routes: &n.routes, Rollback: &n.rollback, Stores: &n.stores, Producers: &n.producers, Access: &n.access,
 		Metadata: &n.metadata, Replicas: &n.replicas, Status: &n.status, Deferral: &n.deferral, Reuse: &n.reuse,
 		Peers: &n.peers, Events: n.events,
+	})
+	n.transactions.Init(n.process, transactions.Dependencies{
+		Directory: &n.directory, Peers: &n.peers, Calls: &n.calls, Groups: &n.groups, Indirect: &n.indirect,
+		Producers: &n.producers, Access: &n.access, Appends: &n.appends, Reads: &n.reads, Metadata: &n.metadata,
 	})
 	n.reuse.Init(n.process, reuse.Dependencies{
 		FS: environment.FS, CatchUp: n.catchUp, Scheduler: n.scheduler, Directory: &n.directory, Disk: &n.disk,

@@ -75,6 +75,7 @@ func (n *Node) start() {
 	n.snapshots.RegisterHandlers()
 	n.reads.RegisterHandlers()
 	n.stores.RegisterHandlers()
+	n.transactions.StartTransactions()
 	n.reuse.StartReuse()
 	n.loads.StartCollector()
 	n.producers.StartProducers()
@@ -116,6 +117,7 @@ func (n *Node) stopComponents() {
 	}
 	n.process.MarkStopped()
 	n.replicas.CloseGroups()
+	n.transactions.ClosePartitions()
 	n.calls.FailCalls(func(ids.Node) bool { return true })
 	n.metadata.ReleaseCatalogWaiters()
 	n.access.ReleaseWaitingReads()

@@ -45,6 +45,9 @@ func newProducerSequence(data batch.Batch, fingerprint batch.Fingerprint, named 
 	if named != nil {
 		return producerSequence{producerKey{-1, named.Name}, owner, named.Epoch, named.Sequence, named.Fingerprint}
 	}
+	if data.IsTransactional() && data.GetBaseSequence() < 0 { // the server has written it, and never retries it
+		return producerSequence{key: producerKey{id: -1}}
+	}
 	check := newKafkaCheck(data.GetOffsetCount(), fingerprint)
 	return producerSequence{producerKey{id: data.GetProducerID()}, owner, int64(data.GetProducerEpoch()), int64(data.GetBaseSequence()), uint64(check)}
 }

@@ -68,6 +68,7 @@ type Replica struct {
 	proposedTimeFloors      []segment.TimeFloor
 	proposedClusterVersion  version.Cluster
 	proposedEviction        proposedEviction
+	proposedTransactions    proposedTransactions
 	pendingProducers        map[producerKey]*producer
 	waiters                 []waiter
 }
@@ -138,6 +139,8 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 		r.state.addLostRanges(decodeRanges(&wire.Reader{Buffer: entry.Data}))
 	case entryDrop:
 		r.applyDrop(entry)
+	case entryBegin:
+		r.state.open.applyBegin(entry)
 	case raft.EntryLeader:
 		r.applyLeaderChange(entry)
 	case raft.EntryMembership: // consensus applies it
@@ -154,6 +157,9 @@ func (r *Replica) applyBatch(entry *raft.Entry) {
 		p.record(&incoming, data.GetBaseOffset(), entry.Time)
 		r.noteNamedAppend(p)
 		r.releasePending(incoming.key, entry.Index)
+	}
+	if data.IsTransactional() {
+		r.state.applyTransactionalBatch(data)
 	}
 	r.recent.add(segment.Batch{Data: data, AppendTime: entry.Time, DigestBefore: r.state.Digest, Location: getBatchLocation(entry)})
 	r.markIfOptional(entry.Index)
@@ -175,6 +181,7 @@ func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 	r.proposedTimeFloors, r.proposedGroupCountIndex = r.state.TimeFloors, 0
 	r.proposedClusterVersion = r.state.GetClusterVersion()
 	r.proposedEviction = proposedEviction{bound: r.state.evictions.bound}
+	r.resetProposedTransactions()
 	entries := r.consensus.GetUncommittedEntries()
 	for i := range entries {
 		switch entry := &entries[i]; entry.Kind {
@@ -190,6 +197,8 @@ func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 			r.noteProposedEviction(entry)
 		case entryRestore:
 			r.noteProposedRestore(entry)
+		case entryBegin:
+			r.proposedTransactions.open.applyBegin(entry)
 		case entryBatch, entryNamedBatch:
 			data, incoming := decodeBatchEntry(entry)
 			r.recordPending(data, &incoming, entry.Index)
@@ -207,6 +216,9 @@ func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 
 func (r *Replica) recordPending(data batch.Batch, incoming *producerSequence, index uint64) {
 	r.proposedOffset = data.GetNextOffset()
+	if data.IsTransactional() {
+		r.proposedTransactions.open.addBatch(data)
+	}
 	if !incoming.isIdempotent() {
 		return
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"pacelog/internal/aborted"
 	"pacelog/internal/ids"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/segment"
@@ -24,6 +25,7 @@ const (
 	entryLoss                                         // the offset ranges that a recovery gives up
 	entryTimeFloors                                   // all of State.TimeFloors
 	entryTaggedRetention                              // a Retention, then tagged fields; it replaces entryRetention from version.Cluster5 on
+	entryBegin                                        // a Transaction, from version.Cluster5 on
 
 	entryKindEnd // kinds from here on are never stored or acknowledged
 )
@@ -67,6 +69,8 @@ type State struct {
 	lostRanges           []segment.Range // that recoveries have given up
 	unlistedLossEnd      *int64          // see getUnlistedLossEnd
 	TimeFloors           []segment.TimeFloor
+	open                 openTable
+	Aborted              aborted.Index
 
 	// groupCountTerm is the term through which every leader since the last entryGroupCount has had proposeLowerGroupCount, or 0.
 	groupCountTerm uint64
@@ -88,8 +92,9 @@ func decodeRetention(r *wire.Reader) Retention {
 
 func (s *State) applyRetention(proposed Retention, entryTime int64) {
 	s.LogStart = max(s.LogStart, min(proposed.LogStart, s.NextOffset))
-	s.CompactionPoint = max(s.CompactionPoint, min(proposed.CompactionPoint, s.NextOffset))
+	s.CompactionPoint = max(s.CompactionPoint, min(proposed.CompactionPoint, s.GetMaxCompactionPoint()))
 	s.PurgePoint = max(s.PurgePoint, min(proposed.PurgePoint, s.CompactionPoint))
+	s.Aborted.DropBelow(max(s.LogStart, s.PurgePoint))
 	if s.PurgeCandidate <= s.PurgePoint {
 		s.PurgeCandidate, s.PurgeCandidateTime, s.HasPurgeWaitStarted = s.CompactionPoint, entryTime, false
 	}

@@ -15,14 +15,16 @@ type stateSection struct {
 
 // stateSections is indexed by tag, which is part of the WAL format. A section that an encoding lacks keeps its zero value.
 var stateSections = []stateSection{
-	1: {version.Cluster3, (*State).encodeLastRecovery, (*State).decodeLastRecovery},
-	2: {version.Cluster3, encodeEvictionState, decodeEvictionState},
-	3: {version.Cluster4, (*State).encodePlacement, (*State).decodePlacement},
-	4: {version.Cluster4, (*State).encodeLostRanges, (*State).decodeLostRanges},
-	5: {version.Cluster4, (*State).encodeTimeFloors, (*State).decodeTimeFloors},
-	6: {version.Cluster5, (*State).encodeUnlistedLossEnd, (*State).decodeUnlistedLossEnd},
-	7: {version.Cluster5, (*State).encodePurgeWait, (*State).decodePurgeWait},
-	8: {version.Cluster5, (*State).encodeBoundsState, (*State).decodeBoundsState},
+	1:  {version.Cluster3, (*State).encodeLastRecovery, (*State).decodeLastRecovery},
+	2:  {version.Cluster3, encodeEvictionState, decodeEvictionState},
+	3:  {version.Cluster4, (*State).encodePlacement, (*State).decodePlacement},
+	4:  {version.Cluster4, (*State).encodeLostRanges, (*State).decodeLostRanges},
+	5:  {version.Cluster4, (*State).encodeTimeFloors, (*State).decodeTimeFloors},
+	6:  {version.Cluster5, (*State).encodeUnlistedLossEnd, (*State).decodeUnlistedLossEnd},
+	7:  {version.Cluster5, (*State).encodePurgeWait, (*State).decodePurgeWait},
+	8:  {version.Cluster5, (*State).encodeBoundsState, (*State).decodeBoundsState},
+	9:  {version.Cluster5, (*State).encodeOpenTransactions, (*State).decodeOpenTransactions},
+	10: {version.Cluster5, (*State).encodeAborted, (*State).decodeAborted},
 }
 
 // producerFieldsTag is the tag of the fields of all producers in a table.

@@ -17,18 +17,19 @@ import (
 
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
-	Directory Directory
-	WAL       WAL
-	Peers     Peers
-	Groups    Groups
-	Routes    Routes
-	Compactor Compactor
-	Backfill  Backfill
-	Health    Health
-	Admission Admission
-	Access    Access
-	Reads     Reads
-	Metadata  Metadata
+	Directory    Directory
+	WAL          WAL
+	Peers        Peers
+	Groups       Groups
+	Routes       Routes
+	Compactor    Compactor
+	Backfill     Backfill
+	Health       Health
+	Admission    Admission
+	Access       Access
+	Reads        Reads
+	Metadata     Metadata
+	Transactions Transactions
 }
 
 // Directory is implemented by datadir.Directory.
@@ -97,6 +98,12 @@ type Reads interface {
 	FindStoredAppend(g *group.Group, offset int64, deadline time.Duration, done func(error))
 	CompareStoredBatch(g *group.Group, retry batch.Batch, comparesTimestamps bool, offset int64, deadline time.Duration, done func(error))
 	CompareOldRetry(g *group.Group, retry batch.Batch, comparesTimestamps bool, endOffset int64, deadline time.Duration, done func(error))
+}
+
+// Transactions is implemented by transactions.Service.
+type Transactions interface {
+	// JoinTransaction opens the transaction of request in g, if its coordinator agrees. It does not keep request.
+	JoinTransaction(g *group.Group, request *Request, deadline time.Duration, done func(error))
 }
 
 // Metadata is implemented by metadata.Service.

@@ -48,6 +48,7 @@ var appendCauses = []struct {
 	{appendhealth.Cause{Name: "old_retry", IsClientError: true}, []error{replica.ErrSearchUnfinished}},
 	{appendhealth.Cause{Name: "producer_state"}, []error{
 		replica.ErrProducerUnavailable, replica.ErrProducerLoading, replica.ErrProducerMemory,
+		nodeerr.ErrCoordinatorUnavailable, replica.ErrTooManyTransactions,
 	}},
 	{appendhealth.Cause{Name: "disk_full"}, []error{nodeerr.ErrDiskFull}},
 	{appendhealth.Cause{Name: "not_committing"}, []error{errCommitStalled}},
@@ -57,6 +58,7 @@ var appendCauses = []struct {
 	{appendhealth.Cause{Name: "producer_error", IsClientError: true}, []error{
 		replica.ErrFencedEpoch, replica.ErrSequenceConflict, replica.ErrSequenceTooOld, replica.ErrProducerOwner,
 		replica.ErrStaleGroupCount, replica.ErrSequenceReused, errOutOfOrder,
+		nodeerr.ErrTransactionState, nodeerr.ErrUnknownTransactionalID,
 	}},
 }
 

@@ -35,6 +35,10 @@ type Request struct {
 	Producer *replica.NamedProducer
 	// GroupCount replaces Producer.GroupCount if Producer is nil.
 	GroupCount int
+	// TransactionalID is required for a transactional batch. With JoinsTransaction (transaction protocol version 2),
+	// the batch adds its group to the transaction, and starts one if necessary.
+	TransactionalID  string
+	JoinsTransaction bool
 	// RequiredTerm, if not 0, refuses the append with ErrNotLeader in any other term.
 	RequiredTerm uint64
 	Stream       *Stream // may be nil
@@ -55,6 +59,7 @@ type Request struct {
 	loadStartTime           time.Duration // of its producer's state
 	ticket                  admission.Ticket
 	comparison              *replica.Comparison // the latest that was started
+	join                    *joinAttempt        // the latest that was started
 	isResend                bool                // see replica.Proposal
 	isResendOnAnyConnection bool                // by Service.forgottenProducers
 	awaitsCommit            bool                // of the earlier attempt that it repeats

@@ -57,7 +57,7 @@ const (
 	appendQueued                          // it waits for its turn
 	appendBlocked                         // it waits, as any append to its group would
 	appendLoading                         // it waits for its producer's state
-	appendComparing                       // it waits for a comparison with the log, whose result advances its flow
+	appendComparing                       // it waits for a comparison with the log or for its coordinator, whose result advances its flow
 )
 
 func (o attemptOutcome) isWaiting() bool { return o >= appendQueued }
@@ -68,7 +68,7 @@ func (s *Service) StartAppend(request *Request) {
 	s.NoteActivity()
 	request.service, request.group = s, g
 	request.arrivalTime, request.proposeTime = s.Now(), 0
-	request.loadStartTime, request.comparison = 0, nil
+	request.loadStartTime, request.comparison, request.join = 0, nil, nil
 	request.firstAttemptTime, request.retryDelay = request.Stream.takeFirstAttemptTime(request.Group), 0
 	request.isResend = request.getRefusals().recordArrival(request)
 	request.isResendOnAnyConnection = s.forgottenProducers.recordArrival(request)
@@ -126,7 +126,14 @@ func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
 		return request.deferOrRefuse(appendBlocked)
 	}
 	proposal := request.buildProposal()
-	checked := g.Deduplicate(&proposal)
+	var checked replica.Deduplication
+	if !request.Batch.IsTransactional() {
+		checked = g.Deduplicate(&proposal)
+	} else if outcome, isOpen := request.checkTransaction(); isOpen {
+		checked = g.DeduplicateTransactional(&proposal)
+	} else {
+		return outcome
+	}
 	if request.Refusal != nil && !checked.MayBeStored() {
 		request.sendConfirmedAnswer(replica.Outcome{Err: request.Refusal})
 		return appendRefused

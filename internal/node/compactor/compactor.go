@@ -41,6 +41,7 @@ type groupState struct {
 	settings      settingsState
 	// protectedBytes estimates, and maxProtectedBytes bounds, the records within the minimum compaction lag.
 	protectedBytes, maxProtectedBytes int64
+	unstableBytes, maxUnstableBytes   int64 // see refreshUnstableBytes
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

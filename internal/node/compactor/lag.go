@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pacelog/internal/node/group"
+	"pacelog/internal/storage/segment"
 )
 
 const lagRefreshInterval = 100 * time.Millisecond
@@ -19,12 +20,22 @@ func (c *Runner) refreshProtectedBytes(g *group.Group) {
 	}
 }
 
+// refreshUnstableBytes measures what open transactions keep from being compacted. Their end releases it all at once, so
+// the bounds allow for it until passes have covered it. Otherwise appends would wait for those.
+func (c *Runner) refreshUnstableBytes(g *group.Group) {
+	state, unstable := getState(g), segment.Range{Start: g.GetState().GetStableEnd(), End: g.GetState().NextOffset}
+	if state.unstableBytes = 0; unstable.Start < unstable.End {
+		state.unstableBytes = c.Stores.GetStore(g).EstimateRange(unstable).RawBytes
+	}
+	state.maxUnstableBytes = max(state.unstableBytes, min(state.maxUnstableBytes, g.GetCoverage().UncompactedBytes))
+}
+
 // GetRetainBytes returns the size of the newest part of the log, which a pass leaves whole.
 func (c *Runner) GetRetainBytes(g *group.Group) int64 {
-	return max(g.Config.CompactionRetainBytes, getState(g).protectedBytes)
+	return max(g.Config.CompactionRetainBytes, getState(g).protectedBytes, getState(g).unstableBytes)
 }
 
 // getMaxRetainBytes is GetRetainBytes for the bounds on the log, which must not count what no pass may compact.
 func getMaxRetainBytes(g *group.Group) int64 {
-	return max(g.Config.CompactionRetainBytes, getState(g).maxProtectedBytes)
+	return max(g.Config.CompactionRetainBytes, getState(g).maxProtectedBytes, getState(g).maxUnstableBytes)
 }

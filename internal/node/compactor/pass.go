@@ -44,6 +44,7 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 		return
 	}
 	c.refreshProtectedBytes(g)
+	c.refreshUnstableBytes(g)
 	survey.maxDebt = max(survey.maxDebt, c.getDebtAfterReading(g, state.passRawBytes))
 	isReady := !c.hasHungRead(g) && (c.prepareCompaction(g) || c.needsSampling(g))
 	if isReady && (survey.next == nil || c.isCompactedBefore(g, survey.next)) {
@@ -137,7 +138,8 @@ func (c *Runner) prepareCompaction(g *group.Group) bool {
 	if g.HasGapBelow(target.CompactionPoint) {
 		return false
 	}
-	if g.GetDurableEnd() < target.CompactionPoint {
+	// The pass reads the pages of the aborted transactions from the store.
+	if g.GetDurableEnd() < max(target.CompactionPoint, g.GetState().Aborted.GetPageEnd(target.CompactionPoint)) {
 		c.Flusher.SyncEverything(g)
 		return false
 	}
@@ -188,6 +190,7 @@ func (c *Runner) startCompaction(g *group.Group) {
 	target := c.getCompactionTarget(g)
 	// Only the committed point is a batch boundary on every replica. A leader finds a lower one in its own compacted batches.
 	target.MaySplitBatch = target.CompactionPoint < g.GetState().CompactionPoint
+	target.Aborted = g.GetState().Aborted
 	job := compaction.NewJob(c.Stores.GetStore(g), target, c.Limits.CompactionBytes)
 	task.abandon = job.Abandon
 	isDone := false

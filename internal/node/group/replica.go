@@ -122,6 +122,8 @@ type Position struct {
 	LogStart        int64  `json:"log_start"`
 	LogEnd          int64  `json:"log_end"`
 	CompactionPoint int64  `json:"compaction_point"`
+	// StableEnd is Kafka's last stable offset: the first record of an open transaction, or LogEnd.
+	StableEnd int64 `json:"stable_end"`
 	// HasLeaderRole is the replica's own view, also in a read that confirms nothing.
 	HasLeaderRole bool `json:"-"`
 }
@@ -139,5 +141,6 @@ func (g *Group) GetPosition(isLeader bool) Position {
 	if !isLeader {
 		position.AppliedIndex, position.LogEnd = g.GetAppliedPoint()
 	}
+	position.StableEnd = min(position.LogEnd, state.GetStableEnd())
 	return position
 }

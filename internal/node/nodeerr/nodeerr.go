@@ -24,6 +24,12 @@ var (
 	ErrOutdatedConnection = errors.New("another connection may have deleted records since this one was opened")
 	// ErrLostSetting accompanies ErrOutcomeUnknown: the catalog reflects a command without a version, but a group keeps a lost limit.
 	ErrLostSetting = errors.New("repeat the change with a version (If-Match) to replace that value")
+	// ErrTransactionState refuses a request that the state of its transaction does not allow.
+	ErrTransactionState = replica.ErrTransactionState
+	// ErrUnknownTransactionalID means that the coordinator has no state for the ID, which may have expired.
+	ErrUnknownTransactionalID = errors.New("the transactional ID has no producer; initialize a new one")
+	// ErrCoordinatorUnavailable is retriable.
+	ErrCoordinatorUnavailable = errors.New("the transaction coordinator has not answered in time")
 	// ErrRestart is returned by Node.Err when the data directory was quarantined: close everything and
 	// call Open again.
 	ErrRestart = errors.New("the node must restart with a new incarnation")

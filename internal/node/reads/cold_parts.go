@@ -39,7 +39,7 @@ func (c *coldSelection) collectPart(index, limitBytes, collectedBytes int, isFir
 	isServed := isFirst || (readyBytes > 0 && c.servedBytes < c.maxBytes) ||
 		(!c.isMostlyReady && c.servedBytes+c.readyBytes < c.maxBytes)
 	isNext := c.aheadBytes < c.maxBytes
-	remaining := segment.Range{Start: part.NextOffset, End: part.Position.LogEnd}
+	remaining := segment.Range{Start: part.NextOffset, End: r.request.getReadEnd(part)}
 	readBytes := min(limitBytes, c.maxBytes)
 	switch {
 	case isServed && !r.reserveColdPart(g, part, collectedBytes, readBytes):

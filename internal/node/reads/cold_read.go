@@ -162,7 +162,7 @@ func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limits coldL
 	s := r.service
 	read := s.findReadAhead(g, part)
 	if read == nil {
-		endOffset := min(part.Position.LogEnd, cmp.Or(r.request.searchEnd, math.MaxInt64))
+		endOffset := min(r.request.getReadEnd(part), cmp.Or(r.request.searchEnd, math.MaxInt64))
 		read = s.startColdRead(g, segment.Range{Start: part.NextOffset, End: endOffset}, limits.readBytes)
 	}
 	size := min(read.limitBytes, limits.clientBytes, s.estimateRawBytes(g, read.requested))
@@ -199,7 +199,7 @@ func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limits coldL
 		if rest != nil && s.hasReadAheadRoom(rest.limitBytes) {
 			s.addReadAhead(rest)
 		} else if limits.shouldReadAhead {
-			s.readAhead(g, segment.Range{Start: read.nextOffset, End: part.Position.LogEnd}, limits.readBytes)
+			s.readAhead(g, segment.Range{Start: read.nextOffset, End: r.request.getReadEnd(part)}, limits.readBytes)
 		}
 	}
 	if read.isDone {

@@ -42,6 +42,8 @@ func (s *Service) answerLookup(g *group.Group, lookup *Lookup, result LookupResu
 	switch lookup.Kind {
 	case LookupTermEnd:
 		result.OffsetTerm, result.Offset = g.GetTermStarts().FindTermEnd(lookup.OfTerm, g.GetState().NextOffset)
+	case LookupActiveProducers:
+		result.ActiveProducers = g.ListActiveProducers()
 	case LookupProducer, LookupPreviousAppend:
 		s.answerProducerLookup(g, lookup, result, s.Now()+producers.MaxProducerLoadDelay)
 		return

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"pacelog/internal/aborted"
 	"pacelog/internal/batch"
 	"pacelog/internal/node/access"
 	"pacelog/internal/node/group"
@@ -41,6 +42,9 @@ type readPart struct {
 	group *group.Group
 	// leaderTerm is the term in which the replica was confirmed as leader, or 0 for a follower's read.
 	leaderTerm uint64
+	// abortedIndex is as old as the part's position, so compaction has not shortened it since the batches were read.
+	abortedIndex aborted.Index
+	isFiltered   bool // see startFiltering
 }
 
 // Read starts a read.
@@ -104,10 +108,12 @@ func (r *pendingRead) collectOrWait() {
 func (r *pendingRead) checkParts() (isReady bool) {
 	minBytes := int64(r.request.MinBytes)
 	r.availableBytes = 0
+	hasUnstableBatches := false
 	for i, state := range r.parts {
 		part, g := &r.request.Groups[i], state.group
 		if g != nil {
 			part.Position = g.GetPosition(state.leaderTerm != 0 || r.request.passesGaps)
+			r.parts[i].abortedIndex = g.GetState().Aborted
 		}
 		if part.Err == nil {
 			part.Err = r.checkFollowerPart(i)
@@ -115,18 +121,24 @@ func (r *pendingRead) checkParts() (isReady bool) {
 		if part.Err == nil {
 			part.Err = r.service.checkRead(g, part, state.leaderTerm)
 		}
+		readEnd := r.request.getReadEnd(part)
+		hasUnstableBatches = hasUnstableBatches || readEnd < part.Position.LogEnd
 		if part.Err != nil {
 			isReady = true
-		} else if part.NextOffset < min(part.Position.LogEnd, g.GetRecentStart()) {
+		} else if part.NextOffset < min(readEnd, g.GetRecentStart()) {
 			r.availableBytes = max(minBytes, 1)
-		} else if part.NextOffset < part.Position.LogEnd {
+		} else if part.NextOffset < readEnd {
 			g.VisitRecent(part.NextOffset, func(data batch.Batch) bool {
 				r.availableBytes += int64(len(data))
-				return r.availableBytes < minBytes
+				return r.availableBytes < minBytes && data.GetNextOffset() < readEnd
 			})
 		}
 	}
-	return isReady || r.availableBytes >= minBytes || len(r.parts) == 0
+	isReady = isReady || r.availableBytes >= minBytes || len(r.parts) == 0
+	if hasUnstableBatches {
+		r.availableBytes = max(r.availableBytes, minBytes) // A marker may release any amount, so each append wakes the read.
+	}
+	return isReady
 }
 
 // checkFollowerPart returns why a follower cannot go on with the part at index of a LeaderOrFollower read, or nil.
@@ -253,7 +265,7 @@ func (r *pendingRead) collect() {
 		if r.isBeyondFollowerLog(i) {
 			part.Err = nodeerr.ErrNotLeader
 		}
-		if part.Err != nil || part.NextOffset >= part.Position.LogEnd || (budget <= 0 && !isFirst) {
+		if part.Err != nil || part.NextOffset >= r.request.getReadEnd(part) || (budget <= 0 && !isFirst) {
 			continue
 		}
 		if len(part.Chunks) > 0 || (collectedBytes > 0 && part.NextOffset == part.Offset) || state.group.IsClosed {
@@ -262,7 +274,7 @@ func (r *pendingRead) collect() {
 		limit, size := min(part.MaxBytes, budget), 0
 		if g := state.group; r.service.isInMemory(g, part.NextOffset) {
 			g.VisitRecent(part.NextOffset, func(data batch.Batch) bool {
-				if data.GetBaseOffset() >= part.Position.LogEnd || (size+len(data) > limit && (!isFirst || size > 0)) {
+				if data.GetBaseOffset() >= r.request.getReadEnd(part) || (size+len(data) > limit && (!isFirst || size > 0)) {
 					return false
 				}
 				part.Chunks, part.NextOffset, size = append(part.Chunks, data), data.GetNextOffset(), size+len(data)
@@ -292,7 +304,7 @@ func countRecordBytes(groups []GroupRead) (byteCount int) {
 
 func (r *pendingRead) finishPart() {
 	r.openCount--
-	if r.openCount > 0 {
+	if r.openCount > 0 || r.request.IsCommittedOnly && r.startFiltering() {
 		return
 	}
 	request, hasEmptyRange := r.request, r.hasEmptyRange

@@ -41,6 +41,9 @@ type Request struct {
 	MinBytes    int
 	MaxBytes    int
 	MaxWait     time.Duration
+	// IsCommittedOnly ends the read at Position.StableEnd, and omits the batches of aborted transactions as compaction
+	// would. Markers remain.
+	IsCommittedOnly bool
 	// ShouldEndWait, if set, is polled on the loop every waitCheckInterval, and ends the wait as MaxWait does.
 	ShouldEndWait func() bool
 	// WaitAtCompactedEnd makes a read that has passed only removed records wait on, as one at the log end does.
@@ -66,12 +69,13 @@ type LookupKind uint8
 
 // The lookup kinds.
 const (
-	LookupPosition       LookupKind = iota // only Position
-	LookupTimestamp                        // the first record at or after Timestamp; Offset is -1 if none
-	LookupMaxTimestamp                     // the first record with the largest timestamp; Offset is -1 if none
-	LookupTermEnd                          // OffsetForLeaderEpoch for OfTerm
-	LookupProducer                         // the last stored append of Producer
-	LookupPreviousAppend                   // replica.ResolvePreviousAppend for Append; it must be Linearizable
+	LookupPosition        LookupKind = iota // only Position
+	LookupTimestamp                         // the first record at or after Timestamp; Offset is -1 if none
+	LookupMaxTimestamp                      // the first record with the largest timestamp; Offset is -1 if none
+	LookupTermEnd                           // OffsetForLeaderEpoch for OfTerm
+	LookupProducer                          // the last stored append of Producer
+	LookupPreviousAppend                    // replica.ResolvePreviousAppend for Append; it must be Linearizable
+	LookupActiveProducers                   // the Kafka producers in memory
 )
 
 // Lookup asks about one group without returning records.
@@ -101,7 +105,8 @@ type LookupResult struct {
 	Offset    int64
 	Timestamp int64
 	// OffsetTerm is the term of Offset. For LookupTermEnd it is the largest term at or below OfTerm.
-	OffsetTerm  uint64
-	Producer    *replica.NamedProducer // nil if the producer is unknown; Offset is that append's base offset
-	IsDuplicate bool                   // Lookup.Append is stored at Offset
+	OffsetTerm      uint64
+	Producer        *replica.NamedProducer // nil if the producer is unknown; Offset is that append's base offset
+	IsDuplicate     bool                   // Lookup.Append is stored at Offset
+	ActiveProducers []replica.ActiveProducer
 }

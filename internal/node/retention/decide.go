@@ -22,6 +22,9 @@ func (p *Planner) ProposeDecisions(g *group.Group) {
 	if !p.IsDue(time.Second, uint64(g.ID)) {
 		return
 	}
+	if len(g.ListProposedTransactions()) > 0 {
+		p.Transactions.WatchGroup(g)
+	}
 	now := p.getAgeTime(g)
 	settings := g.ReloadDeletionSettings()
 	g.StoreRestoredLimit()
@@ -141,6 +144,7 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 }
 
 func (p *Planner) proposeRetention(g *group.Group, proposed replica.Retention, done func(error)) {
+	proposed.CompactionPoint = min(proposed.CompactionPoint, g.GetState().GetMaxCompactionPoint())
 	switch current := g.GetState().Retention; {
 	case g.IsClosed || !g.CanPropose():
 		done(nodeerr.ErrNotLeader)

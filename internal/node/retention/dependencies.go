@@ -14,15 +14,16 @@ import (
 
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
-	Peers     Peers
-	Routes    Routes
-	Disk      Disk
-	Stores    Stores
-	Flusher   Flusher
-	Compactor Compactor
-	Producers Producers
-	Access    Access
-	Metadata  Metadata
+	Peers        Peers
+	Routes       Routes
+	Disk         Disk
+	Stores       Stores
+	Flusher      Flusher
+	Compactor    Compactor
+	Producers    Producers
+	Access       Access
+	Metadata     Metadata
+	Transactions Transactions
 }
 
 // Peers is implemented by peers.Table.
@@ -81,4 +82,9 @@ type Metadata interface {
 	ConfirmCatalog(done func(isConfirmed, isBehind bool))
 	GetCatalog() *controller.Catalog
 	IsCatalogFresh() bool
+}
+
+// Transactions is implemented by transactions.Service.
+type Transactions interface {
+	WatchGroup(g *group.Group)
 }

@@ -9,6 +9,7 @@ package compaction
 import (
 	"fmt"
 
+	"pacelog/internal/aborted"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
 )
@@ -17,7 +18,8 @@ const maxBufferBytes = 2 << 20 // the part of a job's memory that is set aside f
 
 // Target is the committed logical content: of the records in [LogStart, CompactionPoint) only the latest
 // per key within that range remains, and no tombstone below PurgePoint. The store must durably hold that
-// whole range. Records without a key, written before the topic was compacted, all remain.
+// whole range. Records without a key, written before the topic was compacted, all remain. Aborted records
+// do not, and a transaction's marker is a tombstone with a key of its own.
 type Target struct {
 	LogStart        int64
 	CompactionPoint int64 // a batch boundary, unless MaySplitBatch is set
@@ -28,6 +30,8 @@ type Target struct {
 	MustErase bool
 	// AppendTimeIntervalMillis, unless it is 0, bounds by how much a merge of blocks postpones a record's deletion by age.
 	AppendTimeIntervalMillis int64
+	// Aborted has the outcome of every transaction with a record below CompactionPoint.
+	Aborted aborted.Index
 }
 
 // IsNeeded reports, without I/O, whether a store with this coverage differs from target.

@@ -60,7 +60,7 @@ func (p *pass) loadKeys(usage *vfs.Usage) error {
 		if record.Key == nil {
 			return true
 		}
-		replacedOffset, isStored := p.table.putOffset(hashKey(record.Key), record.Offset)
+		replacedOffset, isStored := p.table.putOffset(hashRecord(record), record.Offset)
 		if !isStored {
 			p.window.End = record.Offset
 			return false

@@ -70,7 +70,7 @@ func (r *partitioner) spillKeys(usage *vfs.Usage) error {
 			if p.isPurged(record) {
 				p.requestRewrite(record.Offset)
 			}
-			spillErr = r.spillKey(hashKey(record.Key), record.Offset, usage)
+			spillErr = r.spillKey(hashRecord(record), record.Offset, usage)
 		}
 		return spillErr == nil
 	}); err != nil {

@@ -27,6 +27,9 @@ type pass struct {
 	regions      []region // sorted and disjoint
 	isDone       bool
 
+	cleanEnd int64            // below which earlier passes have removed the aborted records
+	pages    map[int64][]byte // of target.Aborted, by offset
+
 	runPhase    func(*vfs.Usage) error
 	extentIndex int
 	chunkIndex  int
@@ -49,6 +52,7 @@ func newPass(store *segment.Store, guard *stepGuard, target Target, table *keyTa
 		rewriter:    rewriter, target: target, table: table, spillBytes: spillBytes,
 		window:       segment.Range{Start: start, End: target.CompactionPoint},
 		progress:     segment.Progress{CleanPoint: coverage.CompactedThrough, PurgedPoint: coverage.PurgedThrough},
+		cleanEnd:     coverage.CompactedThrough,
 		needsRewrite: make([]bool, len(rewriter.Extents)),
 	}
 	p.runPhase = p.loadKeys
@@ -72,11 +76,19 @@ func (p *pass) runStep(usage *vfs.Usage) error {
 	return err
 }
 
-// readKeys is readBlocks for the records of [p.offset, end).
+// readKeys is readBlocks for the records of [p.offset, end). It omits the aborted ones, and marks their extents.
 func (p *pass) readKeys(end int64, usage *vfs.Usage, visit func(*segment.Block, batch.KeyedRecord) bool) error {
 	shouldContinue := true
 	return p.readBlocks(end, usage, func(block *segment.Block, raw []byte) (bool, error) {
+		abortedSet, err := p.findAborted(block, usage)
+		if err != nil {
+			return false, err
+		}
 		for contained := range batch.Split(raw) {
+			if abortedSet.Contains(contained) {
+				p.requestRewrite(block.Start)
+				continue
+			}
 			if contained.GetNextOffset() > p.target.CompactionPoint && !p.target.MaySplitBatch {
 				return false, fmt.Errorf("the compaction point is inside the batch at offset %d", contained.GetBaseOffset())
 			}
@@ -174,7 +186,7 @@ func (p *pass) checkRecords(usage *vfs.Usage) error {
 		if record.Key == nil {
 			return true
 		}
-		hash := hashKey(record.Key)
+		hash := hashRecord(record)
 		if p.keyWriter != nil {
 			p.keyWriter.addKey(hash.prefix, record.Offset, record.IsTombstone, usage)
 		}
@@ -205,7 +217,7 @@ func (p *pass) shouldKeep(record batch.KeyedRecord, usage *vfs.Usage) (bool, err
 	case p.partitioner != nil:
 		return p.partitioner.survivors.seekOffset(record.Offset, usage)
 	}
-	return p.table.getOffset(hashKey(record.Key)) <= record.Offset, nil
+	return p.table.getOffset(hashRecord(record)) <= record.Offset, nil
 }
 
 // rewriteExtent copies the surviving records of the next blocks of the extent to the output.
@@ -227,6 +239,10 @@ func (p *pass) rewriteExtent(usage *vfs.Usage) error {
 		if err = p.skipSurvivors(block.Start, usage); err != nil {
 			return false, err
 		}
+		abortedSet, err := p.findAborted(block, usage)
+		if err != nil {
+			return false, err
+		}
 		bounds := block.Range
 		if bounds.Start <= max(p.rewriter.Extents[0].Start, p.rewriter.GetDeletedEnd()) && !p.rewriter.HasOutput() {
 			bounds.Start = 0 // no batch precedes the one at the log start, so it keeps its offset range
@@ -245,6 +261,9 @@ func (p *pass) rewriteExtent(usage *vfs.Usage) error {
 		}
 		p.filtered = p.filtered[:0]
 		for contained := range batch.Split(raw) {
+			if abortedSet.Contains(contained) {
+				continue
+			}
 			// Filtering compresses a client's batches again, so the survivors may be too large for one block.
 			if len(p.filtered) >= 2*p.rewriter.BlockBytes {
 				full := remaining

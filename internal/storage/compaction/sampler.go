@@ -181,7 +181,9 @@ func getRecordShare(container batch.Batch, recordBytes int, record batch.KeyedRe
 func (s *Sampler) addRecord(record batch.KeyedRecord, recordBytes int) {
 	added := sample{offset: record.Offset, replacingOffset: noOffset}
 	if record.Key != nil {
-		added.keyHash, added.isTombstone = xxh3.Hash(record.Key), record.IsTombstone
+		if added.keyHash, added.isTombstone = xxh3.Hash(record.Key), record.IsTombstone; record.IsMarker {
+			added.keyHash = hashRecord(record).prefix
+		}
 		s.markReplaced(added.keyHash, record.Offset)
 	}
 	for s.skippedBytes -= int64(recordBytes); s.skippedBytes < 0; {

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+
+	"pacelog/internal/batch"
 )
 
 // keyHash is 128 bits of SHA-256, so that neither chance nor a client's choice of keys makes two collide.
@@ -14,6 +16,15 @@ type keyHash struct{ prefix, suffix uint64 }
 func hashKey(key []byte) keyHash {
 	sum := sha256.Sum256(key)
 	return keyHash{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+}
+
+// hashRecord gives each marker a hash that no key has.
+func hashRecord(record batch.KeyedRecord) keyHash {
+	if record.IsMarker {
+		hash := hashKey(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), uint64(record.Offset)))
+		return keyHash{^hash.prefix, ^hash.suffix}
+	}
+	return hashKey(record.Key)
 }
 
 const (

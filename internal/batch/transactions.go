@@ -1,0 +1,77 @@
+package batch
+
+import "encoding/binary"
+
+// A transaction's batches have the transactional attribute. It ends in each partition with a marker: a control batch
+// with one record, whose key is a version and a type, and whose value is a version and the coordinator's epoch.
+
+const (
+	markerKeyBytes   = 4
+	markerTypeCommit = 1 // 0 is an abort
+	// markerPayloadHeader names the record header of Marker.Payload. Clients skip the headers of a control record.
+	markerPayloadHeader = "pacelog.aborted"
+)
+
+// IsTransactional reports whether the batch belongs to a transaction. That includes its marker.
+func (b Batch) IsTransactional() bool { return b.getAttributes()&attributeTransactional != 0 }
+
+// IsControl reports whether the batch is a marker, which has no record for applications.
+func (b Batch) IsControl() bool { return b.getAttributes()&attributeControl != 0 }
+
+// IsCommitMarker reports whether the batch is the marker of a committed transaction.
+func (b Batch) IsCommitMarker() bool { return b.IsControl() && b.DecodeMarker().IsCommit }
+
+// Marker is the content of a control batch.
+type Marker struct {
+	ProducerID       int64
+	ProducerEpoch    int16
+	CoordinatorEpoch int32
+	IsCommit         bool
+	Payload          []byte // a page of the index of aborted transactions, or nil
+}
+
+// BuildTransactional is Build for a batch that the server writes in a client's transaction. It has no sequence.
+func BuildTransactional(records []Record, producerID int64, producerEpoch int16) Batch {
+	b := Build(records)
+	b.setTransactionFields(attributeTransactional, producerID, producerEpoch)
+	return b
+}
+
+// BuildMarker encodes marker with a timestamp in Unix milliseconds.
+func BuildMarker(marker Marker, timestamp int64) Batch {
+	record := Record{
+		Timestamp: timestamp, Key: make([]byte, markerKeyBytes),
+		Value: binary.BigEndian.AppendUint32(make([]byte, 2, 6), uint32(marker.CoordinatorEpoch)),
+	}
+	if marker.IsCommit {
+		record.Key[markerKeyBytes-1] = markerTypeCommit
+	}
+	if marker.Payload != nil {
+		record.Headers = []Header{{Key: markerPayloadHeader, Value: marker.Payload}}
+	}
+	b := Build([]Record{record})
+	b.setTransactionFields(attributeTransactional|attributeControl, marker.ProducerID, marker.ProducerEpoch)
+	return b
+}
+
+// DecodeMarker requires IsControl. A marker is never compressed, and Payload aliases b. A malformed marker is an abort.
+func (b Batch) DecodeMarker() Marker {
+	marker := Marker{ProducerID: b.GetProducerID(), ProducerEpoch: b.GetProducerEpoch()}
+	var record parsedRecord
+	if b.IsCompressed() || !record.parse(b[HeaderBytes:]) || len(record.key) != markerKeyBytes || len(record.value) < 6 {
+		return marker
+	}
+	marker.IsCommit = binary.BigEndian.Uint16(record.key[2:]) == markerTypeCommit
+	marker.CoordinatorEpoch = int32(binary.BigEndian.Uint32(record.value[2:]))
+	if headers := (fieldReader{remaining: record.encodedHeaders}); record.headerCount > 0 && string(headers.readBytes()) == markerPayloadHeader {
+		marker.Payload = headers.readBytes()
+	}
+	return marker
+}
+
+func (b Batch) setTransactionFields(attributes uint16, producerID int64, producerEpoch int16) {
+	binary.BigEndian.PutUint16(b[attributesPosition:], b.getAttributes()|attributes)
+	binary.BigEndian.PutUint64(b[producerFieldStart:], uint64(producerID))
+	binary.BigEndian.PutUint16(b[producerFieldStart+8:], uint16(producerEpoch))
+	b.finishHeader(b.GetRecordCount(), b.GetMaxTimestamp())
+}

@@ -1,0 +1,117 @@
+package reads
+
+import (
+	"time"
+
+	"pacelog/internal/aborted"
+	"pacelog/internal/batch"
+	"pacelog/internal/node/access"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
+)
+
+// A read with IsCommittedOnly ends at the last stable offset, and the node removes the aborted batches from it. Kafka
+// instead sends them with a list of the aborted transactions, which relies on each client, and on markers that
+// compaction may have purged.
+
+// maxAbortedSkipTime bounds how long beyond its MaxWait a read passes over aborted batches in search of a record.
+const maxAbortedSkipTime = time.Second
+
+// getReadEnd returns the offset at which the request stops reading part.
+func (r *Request) getReadEnd(part *GroupRead) int64 {
+	if r.IsCommittedOnly {
+		return part.Position.StableEnd
+	}
+	return part.Position.LogEnd
+}
+
+// startFiltering reports whether any part has batches to check. If so, it calls finishPart again afterwards.
+func (r *pendingRead) startFiltering() (isStarted bool) {
+	request := r.request
+	for index := range r.parts {
+		state, part := &r.parts[index], &request.Groups[index]
+		if len(part.Chunks) == 0 || state.isFiltered {
+			continue
+		}
+		// A read-ahead of another request may have passed the last stable offset.
+		if state.isFiltered = true; len(state.abortedIndex.Entries) == 0 && part.NextOffset <= part.Position.StableEnd {
+			continue
+		}
+		if !isStarted {
+			r.openCount, isStarted = 1, true
+		}
+		r.openCount++
+		search := state.abortedIndex.StartSearch(batch.Batch(part.Chunks[0]).GetBaseOffset(), part.NextOffset)
+		r.service.readPages(state.group, &search, func(err error) {
+			if err != nil {
+				part.Err, part.Chunks, part.NextOffset = nodeerr.ErrUnavailable, nil, part.Offset
+			} else {
+				r.filterPart(state, part, search.GetSet())
+			}
+			r.finishPart()
+		})
+	}
+	if isStarted {
+		r.finishPart()
+	}
+	return isStarted
+}
+
+func (r *pendingRead) filterPart(state *readPart, part *GroupRead, transactions aborted.Set) {
+	stableEnd := part.Position.StableEnd
+	if len(transactions) == 0 && part.NextOffset <= stableEnd {
+		return
+	}
+	part.Chunks = filterChunks(part.Chunks, func(data batch.Batch) bool {
+		return data.GetBaseOffset() < stableEnd && !transactions.Contains(data)
+	})
+	if part.NextOffset = min(part.NextOffset, stableEnd); len(part.Chunks) == 0 {
+		state.isFiltered = false
+		r.hasEmptyRange = r.hasEmptyRange || r.service.Now() < r.startTime+r.request.MaxWait+maxAbortedSkipTime
+	}
+}
+
+// filterChunks returns the runs of batches that shouldKeep accepts. They alias chunks.
+func filterChunks(chunks [][]byte, shouldKeep func(batch.Batch) bool) (kept [][]byte) {
+	for _, chunk := range chunks {
+		runStart, position := 0, 0
+		for data := range batch.Split(chunk) {
+			if !shouldKeep(data) {
+				if runStart < position {
+					kept = append(kept, chunk[runStart:position])
+				}
+				runStart = position + len(data)
+			}
+			position += len(data)
+		}
+		if runStart < position {
+			kept = append(kept, chunk[runStart:position])
+		}
+	}
+	return kept
+}
+
+// readPages gives search the pages that it needs from the local replica. A page in a gap is an error.
+func (s *Service) readPages(g *group.Group, search *aborted.Search, done func(error)) {
+	pageOffset, isNeeded := search.GetNextPage()
+	if !isNeeded {
+		done(nil)
+		return
+	}
+	request := &Request{
+		Groups:      []GroupRead{{Group: g.ID, Offset: pageOffset, MaxBytes: 1, Term: access.NoTerm}},
+		Consistency: access.Local, MaxBytes: 1, searchEnd: pageOffset + 1, passesGaps: true,
+	}
+	request.Done = func() {
+		var page []byte
+		if chunks := request.Groups[0].Chunks; len(chunks) > 0 && !g.IsClosed {
+			page = aborted.FindPage(chunks[0], pageOffset)
+		}
+		if err := search.AddPage(page); err != nil {
+			done(err)
+		} else {
+			s.readPages(g, search, done)
+		}
+	}
+	s.StartRead(request, true)
+}

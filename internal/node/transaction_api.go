@@ -1,0 +1,22 @@
+package node
+
+import (
+	"pacelog/internal/ids"
+	"pacelog/internal/node/transactions"
+)
+
+// Transactions is the node's side of Kafka's transaction requests. Each method is documented on transactions.Service,
+// and any goroutine may call it.
+type Transactions interface {
+	FindCoordinatorGroup(transactionalID string) ids.Group
+	CreateTopic() error
+	InitProducer(request transactions.InitRequest, done func(transactions.Producer, error))
+	AddGroups(request transactions.AddRequest, done func(error))
+	EndTransaction(request transactions.EndRequest, done func(transactions.Producer, error))
+	DescribeTransaction(transactionalID string, done func(transactions.Description, error))
+	ListTransactions(done func([]transactions.Description, error))
+	AbortTransaction(id ids.Group, producer transactions.Producer, done func(error))
+}
+
+// GetTransactions returns the coordinator of the transactional IDs whose groups this node leads.
+func (n *Node) GetTransactions() Transactions { return &n.transactions }

@@ -1,0 +1,92 @@
+package transactions
+
+import (
+	"slices"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/replica"
+	"pacelog/internal/wire"
+)
+
+// startMarkers ends e.ended in each of its groups, once its outcome has committed.
+func (p *partition) startMarkers(e *entry) {
+	e.markedSerial = e.ended.Serial
+	p.writer.waitForEntry(e, 0, func(err error) {
+		if err == nil {
+			for _, id := range slices.Clone(e.ended.groups) {
+				p.sendMarker(e, id)
+			}
+		}
+	})
+}
+
+func (p *partition) sendMarker(e *entry, id ids.Group) {
+	s := p.service
+	var w wire.Writer
+	w.PutUint(uint64(id))
+	e.ended.Encode(&w)
+	w.PutBool(e.isCommit)
+	w.PutUint(p.term)
+	call := &leaderCall{
+		service: s, group: id, method: methodMarker, payload: w.Buffer,
+		shouldStop: func() bool { return !p.isCurrent() || s.Metadata.GetCatalog().IsDeleted(id) },
+		done: func(*wire.Reader, error) {
+			if p.isCurrent() {
+				p.finishMarker(e, id)
+			}
+		},
+	}
+	call.startAttempt()
+}
+
+func (p *partition) finishMarker(e *entry, id ids.Group) {
+	index, _ := slices.BinarySearch(e.ended.groups, id)
+	if e.ended.groups = slices.Delete(e.ended.groups, index, index+1); e.hasPendingMarkers() {
+		return
+	}
+	e.ended.groups, e.completionTime = nil, p.service.Now()
+	p.noteUpdate(e)
+	blocked := e.blocked
+	e.blocked = nil
+	for _, r := range blocked {
+		p.attemptRequest(r)
+	}
+}
+
+// serveMarker runs on the leader of one of the transaction's groups.
+func (s *Service) serveMarker(payload []byte, reply func([]byte)) {
+	r := wire.Reader{Buffer: payload}
+	g := s.Groups.FindGroup(ids.Group(r.GetUint()))
+	marker := replica.MarkerProposal{Transaction: replica.DecodeTransaction(&r), IsCommit: r.GetBool(), CoordinatorEpoch: int32(r.GetUint())}
+	if r.Err != nil || !s.prepareLeader(g) {
+		reply(beginReply(nodeerr.ErrNotLeader).Buffer)
+		return
+	}
+	s.proposeMarker(g, marker, func(err error) { reply(beginReply(err).Buffer) })
+}
+
+// prepareLeader reports whether g, which may be nil, can propose the entries of transactions.
+func (s *Service) prepareLeader(g *group.Group) bool {
+	if g == nil || g.IsClosed || !g.CanPropose() {
+		return false
+	}
+	g.ProposeClusterVersion(s.Directory.GetClusterVersion())
+	return g.SupportsTransactions()
+}
+
+// proposeMarker needs no admission: each marker follows an admitted write of its coordinator, and readers wait for it.
+func (s *Service) proposeMarker(g *group.Group, marker replica.MarkerProposal, done func(error)) {
+	if pending := getState(g).joins[marker.ProducerID]; pending != nil {
+		pending.endedSerial = max(pending.endedSerial, marker.Serial)
+	}
+	s.NoteActivity()
+	marker.PageLength, marker.Deadline = s.getPageLength(), s.Now()+requestTimeout
+	marker.Completer = replica.CompleterFunc(func(outcome replica.Outcome) { done(outcome.Err) })
+	g.ProposeMarker(&marker)
+	g.RequestFlush()
+}
+
+// getPageLength returns replica.MarkerProposal.PageLength. It is lower only under a small memory limit.
+func (s *Service) getPageLength() int { return min(max(s.Limits.ProducerBytes>>18, 2), 256) }

@@ -1,0 +1,213 @@
+package transactions
+
+import (
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/replica"
+)
+
+// request is one operation on a transactional ID. Its answer is linearizable: it follows the commit of the state on
+// which it rests, and either a commit of its own or a confirmation of the term.
+type request struct {
+	id string
+	// attempt applies the request. After ErrMarkersPending it runs again, once the markers are written.
+	attempt   func(*partition, *entry) (isChanged bool, err error)
+	createsID bool
+	done      func(error)
+
+	deadline   time.Duration
+	hasWritten bool
+}
+
+func failRequests(requests *[]*request, err error, isSelected func(*request) bool) {
+	*requests = slices.DeleteFunc(*requests, func(r *request) bool {
+		if isSelected(r) {
+			r.done(err)
+			return true
+		}
+		return false
+	})
+}
+
+// CheckID returns ErrInvalidID unless transactionalID has a valid length.
+func CheckID(transactionalID string) error {
+	if transactionalID == "" || len(transactionalID) > replica.MaxTransactionalIDBytes {
+		return ErrInvalidID
+	}
+	return nil
+}
+
+// startRequest answers with nodeerr.ErrNotLeader if another node coordinates the ID.
+func (s *Service) startRequest(r *request) {
+	if err := CheckID(r.id); err != nil {
+		r.done(err)
+		return
+	}
+	var p *partition
+	if topic := s.findTopic(); topic != nil {
+		p = s.ensurePartition(topic, choosePartition(r.id))
+	}
+	switch r.deadline = s.Now() + requestTimeout; {
+	case p == nil:
+		r.done(nodeerr.ErrNotLeader)
+	case !p.isLoaded:
+		p.loadRequests = append(p.loadRequests, r)
+	default:
+		p.attemptRequest(r)
+	}
+}
+
+func (s *Service) postRequest(r *request) { s.Loop.Post(func() { s.startRequest(r) }) }
+
+func (p *partition) attemptRequest(r *request) {
+	if !p.isCurrent() {
+		r.done(nodeerr.ErrNotLeader)
+		return
+	}
+	e := p.entries[r.id]
+	switch {
+	case e != nil:
+	case !r.createsID:
+		p.answerRequest(r, nil, nodeerr.ErrUnknownTransactionalID)
+		return
+	case !p.makeRoom():
+		r.done(ErrNoRoom)
+		return
+	default:
+		e = p.addEntry(r.id)
+	}
+	wasOngoing := e.isOngoing()
+	isChanged, err := r.attempt(p, e)
+	if isChanged {
+		if r.hasWritten = true; !wasOngoing {
+			e.deadline = p.service.Now() + e.timeout
+		}
+		p.saveChange(e)
+	}
+	if err == ErrMarkersPending { //nolint:errorlint // the rules return it unwrapped
+		e.blocked = append(e.blocked, r)
+		p.activateEntry(e)
+	} else {
+		p.answerRequest(r, e, err)
+	}
+}
+
+func (p *partition) answerRequest(r *request, e *entry, result error) {
+	p.writer.waitForEntry(e, r.deadline, func(err error) {
+		switch {
+		case err != nil:
+			r.done(err)
+		case r.hasWritten:
+			r.done(result)
+		default:
+			p.service.Access.ConfirmLeader(p.group.ID, func(g *group.Group, err error) {
+				if err != nil || g != p.group || !p.isCurrent() {
+					result = nodeerr.ErrNotLeader
+				}
+				r.done(result)
+			})
+		}
+	})
+}
+
+// checkMarkers lets a request that has succeeded so far wait for the markers of the previous transaction.
+func (e *entry) checkMarkers(err error) error {
+	if err == nil && e.hasPendingMarkers() {
+		return ErrMarkersPending
+	}
+	return err
+}
+
+// InitRequest is Kafka's InitProducerId with a transactional ID.
+type InitRequest struct {
+	ID       string
+	Expected Producer // NoProducer for a new client
+	Owner    uint64   // as in appends.Request
+	Timeout  time.Duration
+}
+
+// InitProducer returns once the previous producer is fenced in every group, and its transaction has ended there. Any
+// goroutine may call it. done runs on the loop, and must not block.
+func (s *Service) InitProducer(init InitRequest, done func(Producer, error)) {
+	if init.Timeout <= 0 || init.Timeout > MaxTimeout {
+		done(NoProducer, ErrInvalidTimeout)
+		return
+	}
+	granted := NoProducer
+	s.postRequest(&request{
+		id: init.ID, createsID: true, done: func(err error) { done(granted, err) },
+		attempt: func(p *partition, e *entry) (isChanged bool, err error) {
+			if granted == NoProducer {
+				if isChanged, err = e.initProducer(p, init.Expected, init.Owner, init.Timeout); err == nil {
+					granted = e.producer
+				}
+			}
+			return isChanged, e.checkMarkers(err)
+		},
+	})
+}
+
+// AddRequest is Kafka's AddPartitionsToTxn or AddOffsetsToTxn.
+type AddRequest struct {
+	ID             string
+	Producer       Producer
+	Groups         []ids.Group
+	ConnectionTime time.Duration // as in EndRequest
+}
+
+// AddGroups returns once the transaction durably lists the groups, and the previous one has ended in all of its own.
+// Until then, a batch of this transaction could be taken for one of the previous. Goroutines are as for InitProducer.
+func (s *Service) AddGroups(add AddRequest, done func(error)) {
+	s.postRequest(&request{id: add.ID, done: done, attempt: func(p *partition, e *entry) (bool, error) {
+		if add.Producer == e.producer {
+			e.connectionTime = max(e.connectionTime, add.ConnectionTime)
+		}
+		return p.addGroups(e, add.Producer, add.Groups)
+	}})
+}
+
+func (p *partition) addGroups(e *entry, producer Producer, groups []ids.Group) (isChanged bool, err error) {
+	// New IDs are refused at the bound, and the rest of the memory is for the transactions of the others.
+	if p.usedBytes >= 2*maxPartitionBytes {
+		return false, ErrNoRoom
+	}
+	isChanged, err = e.addGroups(p, e.id, producer, groups)
+	return isChanged, e.checkMarkers(err)
+}
+
+// EndRequest is Kafka's EndTxn.
+type EndRequest struct {
+	ID       string
+	Producer Producer
+	IsCommit bool
+	// BumpsEpoch selects transaction protocol version 2.
+	BumpsEpoch bool
+	// ConnectionTime is the loop's time at which the request's connection was opened. Without BumpsEpoch, nothing in
+	// a request names its transaction. A client repeats a request only on a new connection, though. So one from an older
+	// connection than the ID's latest gets nodeerr.ErrOutdatedConnection, and cannot end the next transaction.
+	ConnectionTime time.Duration
+}
+
+// EndTransaction returns the producer for the next transaction, once the outcome has committed. Goroutines are as for
+// InitProducer.
+func (s *Service) EndTransaction(end EndRequest, done func(Producer, error)) {
+	next := NoProducer
+	s.postRequest(&request{
+		id: end.ID, done: func(err error) { done(next, err) },
+		attempt: func(p *partition, e *entry) (bool, error) {
+			if !end.BumpsEpoch && end.Producer == e.producer {
+				if end.ConnectionTime < e.connectionTime {
+					return false, nodeerr.ErrOutdatedConnection
+				}
+				e.connectionTime = end.ConnectionTime
+			}
+			isChanged, err := e.endTransaction(p, end.Producer, end.IsCommit, end.BumpsEpoch)
+			next = e.producer
+			return isChanged, err
+		},
+	})
+}
