@@ -13,9 +13,10 @@ import (
 // expiryWarningTime equals that of the alert PacelogCertificateExpiring.
 const expiryWarningTime = 30 * 24 * time.Hour
 
-// SetCertificates must precede the first request. certificates is nil without TLS.
-func (s *Service) SetCertificates(certificates *auth.Certificates) {
+// SetCredentialSources makes the status report on them. Either may be nil.
+func (s *Service) SetCredentialSources(certificates *auth.Certificates, tokens *auth.TokenVerifier) {
 	s.certificates.Store(certificates)
+	s.tokens.Store(tokens)
 }
 
 // addCertificateState completes this node's report.
@@ -25,6 +26,9 @@ func (s *Service) addCertificateState(report *node.Report) {
 		return
 	}
 	problems, warnings := describeNodeCertificate(certificates.GetExpiry(), certificates.GetReloadFailure(), time.Now())
+	if tokens := s.tokens.Load(); tokens != nil && tokens.GetFailure() != nil {
+		warnings = append(warnings, "the keys of --oauth-jwks cannot be loaded, so tokens with a new key are refused; the node's log has the cause")
+	}
 	report.Problems, report.Warnings = append(report.Problems, problems...), append(report.Warnings, warnings...)
 }
 

@@ -1651,6 +1651,9 @@ components:
     basic:
       scheme: basic
       type: http
+    bearer:
+      scheme: bearer
+      type: http
 info:
   description: Any node answers for the whole cluster. A path with a topic needs the admin right on that topic; every other needs it on the empty prefix. Unknown fields are refused.
   title: pacelog admin API
@@ -2660,5 +2663,6 @@ paths:
       summary: The current version, for the If-Match header of a change; any user may ask
 security:
   - basic: []
+  - bearer: []
   - adminCertificate: []
   - {}

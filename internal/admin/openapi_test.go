@@ -180,10 +180,10 @@ func buildOpenAPI(t *testing.T) object {
 		"openapi": "3.1.0",
 		"info": object{"title": "pacelog admin API", "version": "1", "description": "Any node answers for the whole cluster. " +
 			"A path with a topic needs the admin right on that topic; every other needs it on the empty prefix. Unknown fields are refused."},
-		"security": []object{{"basic": []string{}}, {"adminCertificate": []string{}}, {}},
+		"security": []object{{"basic": []string{}}, {"bearer": []string{}}, {"adminCertificate": []string{}}, {}},
 		"paths":    paths,
 		"components": object{
-			"securitySchemes": object{"basic": object{"type": "http", "scheme": "basic"}, "adminCertificate": object{"type": "mutualTLS"}},
+			"securitySchemes": object{"basic": object{"type": "http", "scheme": "basic"}, "bearer": object{"type": "http", "scheme": "bearer"}, "adminCertificate": object{"type": "mutualTLS"}},
 			"responses": object{"Error": object{
 				"description": "A refusal. Nothing was changed, unless the code is outcome_unknown.", "content": schemas.getContent(reflect.TypeFor[api.Error]()),
 			}},

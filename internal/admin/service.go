@@ -50,6 +50,7 @@ type Service struct {
 
 	storageWarnings atomic.Pointer[[]string]
 	certificates    atomic.Pointer[auth.Certificates]
+	tokens          atomic.Pointer[auth.TokenVerifier]
 }
 
 // New registers the service's call handlers on n. offsets may be nil.

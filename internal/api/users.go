@@ -106,6 +106,15 @@ func (c *Client) putUsers(ctx context.Context, logins []Login, mode controller.P
 	return send(ctx, c, http.MethodPost, "/users", PutUsersRequest{Users: users, Mode: mode})
 }
 
+// RegisterUsers creates users without a password. It changes no existing user, so it is safe to repeat.
+func (c *Client) RegisterUsers(ctx context.Context, names []string) error {
+	request := PutUsersRequest{Mode: controller.PutRegister}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		request.Users = append(request.Users, controller.User{Name: name})
+	}
+	return send(ctx, c, http.MethodPost, "/users", request)
+}
+
 // ListUsers returns all user names.
 func (c *Client) ListUsers(ctx context.Context) (*Users, error) {
 	return call[Users](ctx, c, http.MethodGet, "/users", nil)

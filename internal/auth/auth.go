@@ -35,6 +35,9 @@ type Principal struct {
 	// NameOwner replaces Owner for named producers. It differs if an earlier user of this name was revoked.
 	NameOwner uint64
 
+	// Expiry ends a user's login by certificate or token. It is otherwise zero.
+	Expiry time.Time
+
 	// getCatalog is nil if the principal has every right.
 	getCatalog func() *controller.Catalog
 	// credentialVersion identifies the credentials that were presented.
@@ -78,13 +81,14 @@ func (p *Principal) IsOperator() bool { return p.IsAllowed(Admin, "") }
 // String returns the name, which keeps the credentials out of formatted output.
 func (p *Principal) String() string { return p.Name }
 
-// IsRevoked reports whether the user was removed or got other credentials after logging in, or the
-// certificate was revoked.
+// IsRevoked reports whether the user was removed or got other credentials after logging in, the admin
+// certificate was revoked, or the login has expired.
 func (p *Principal) IsRevoked() bool {
 	if p.isCertificateRevoked != nil {
 		return p.isCertificateRevoked()
 	}
-	return p.getCatalog != nil && p.getCatalog().GetCredentialVersion(p.Name) != p.credentialVersion
+	return p.getCatalog != nil && p.getCatalog().GetCredentialVersion(p.Name) != p.credentialVersion ||
+		!p.Expiry.IsZero() && !time.Now().Before(p.Expiry)
 }
 
 // GetCaller identifies the principal to the metadata leader. It returns nil while authentication is off.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/tls"
 	"errors"
 	"sync"
+	"time"
 
 	"pacelog/internal/controller"
 )
@@ -15,7 +15,7 @@ import (
 var (
 	ErrBadCredentials = errors.New("unknown user or wrong password")
 	// ErrBusy is retriable. Kafka clients give up after an authentication error, so close instead.
-	ErrBusy = errors.New("this node cannot check a password now")
+	ErrBusy = errors.New("this node cannot check a login now")
 )
 
 // Authenticator logs users in. It is safe for concurrent use.
@@ -24,6 +24,10 @@ type Authenticator struct {
 	// secret keys the password cache. It never leaves the process.
 	secret    [32]byte
 	passwords passwordChecker
+
+	certificates *Certificates  // may be nil
+	tokens       *TokenVerifier // may be nil
+	tokenCache   tokenCache
 
 	watchMutex sync.Mutex
 	watches    map[*watch]struct{}
@@ -42,24 +46,6 @@ func NewAuthenticator(getCatalog func() *controller.Catalog) *Authenticator {
 	return a
 }
 
-// GetCertificatePrincipal returns an operator if the connection presented a verified admin certificate that
-// is not revoked, and otherwise nil. It needs no catalog, so it is how the first administrator logs in.
-func (a *Authenticator) GetCertificatePrincipal(state *tls.ConnectionState) *Principal {
-	if state == nil || len(state.VerifiedChains) == 0 || !hasRole(state.VerifiedChains[0][0], adminRole) {
-		return nil
-	}
-	certificate := state.VerifiedChains[0][0]
-	name := "certificate:" + certificate.Subject.CommonName // no user name has a colon
-	owner := controller.ComputeOwner(name)
-	principal := &Principal{Name: name, Owner: owner, NameOwner: owner, certificateStart: certificate.NotBefore, isCertificateRevoked: func() bool {
-		return certificate.NotBefore.Before(a.getCatalog().Settings.AdminCertificateCutoff)
-	}}
-	if principal.IsRevoked() {
-		return nil
-	}
-	return principal
-}
-
 // findUser returns a user and the principal to grant for the user's password, or a decoy without a principal. A user
 // for whom hasCredential is false counts as unknown.
 func (a *Authenticator) findUser(name string, hasCredential func(*controller.User) bool) (*controller.User, *Principal, error) {
@@ -68,12 +54,33 @@ func (a *Authenticator) findUser(name string, hasCredential func(*controller.Use
 		return nil, nil, ErrBusy
 	}
 	if user := catalog.GetUser(name); user != nil && hasCredential(user) {
-		return user, &Principal{
-			Name: name, Owner: controller.ComputeOwner(name), NameOwner: catalog.GetNameOwner(name),
-			getCatalog: a.getCatalog, credentialVersion: catalog.GetCredentialVersion(name),
-		}, nil
+		return user, a.newUserPrincipal(catalog, name), nil
 	}
 	return a.newDecoyUser(catalog, name), nil, nil
+}
+
+func (a *Authenticator) newUserPrincipal(catalog *controller.Catalog, name string) *Principal {
+	return &Principal{
+		Name: name, Owner: controller.ComputeOwner(name), NameOwner: catalog.GetNameOwner(name),
+		getCatalog: a.getCatalog, credentialVersion: catalog.GetCredentialVersion(name),
+	}
+}
+
+// findExternalUser logs in the user for whom a verified certificate or token vouches until expiry. The user must exist,
+// so that a revocation ends these logins too.
+func (a *Authenticator) findExternalUser(name string, expiry time.Time, credentialKind string) (*Principal, error) {
+	switch catalog := a.getCatalog(); {
+	case len(catalog.Nodes) == 0:
+		return nil, ErrBusy
+	case !time.Now().Before(expiry):
+		return nil, newLoginError("the %s of user %.140q expired at %s", credentialKind, name, expiry.UTC().Format(time.RFC3339))
+	case catalog.GetCredentialVersion(name) == "":
+		return nil, newLoginError("the %s is valid, but user %.140q does not exist; see pacelog user register", credentialKind, name)
+	default:
+		principal := a.newUserPrincipal(catalog, name)
+		principal.Expiry = expiry
+		return principal, nil
+	}
 }
 
 func (a *Authenticator) computePasswordDigest(password string) [sha256.Size]byte {

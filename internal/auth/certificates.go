@@ -32,9 +32,12 @@ type keyMaterial struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
 	expiry      time.Time
+	// clientAuthorities holds clusterRoots, which are those of authorities, and clientRoots.
+	clientAuthorities         *x509.CertPool
+	clusterRoots, clientRoots []*x509.Certificate
 }
 
-// LoadCertificates reads ca.crt, tls.crt and tls.key of a node from directory.
+// LoadCertificates reads ca.crt, tls.crt and tls.key of a node from directory, and client-ca.crt if it exists.
 func LoadCertificates(directory string, logger *slog.Logger) (*Certificates, error) {
 	material, err := loadNodeMaterial(directory)
 	if err != nil {
@@ -48,11 +51,11 @@ func LoadCertificates(directory string, logger *slog.Logger) (*Certificates, err
 // LoadClientConfig returns a configuration that trusts ca.crt in directory, and presents tls.crt if
 // the directory has one.
 func LoadClientConfig(directory string) (*tls.Config, error) {
-	authorities, err := loadAuthorities(directory)
+	roots, err := loadCertificateFile(filepath.Join(directory, authorityFile))
 	if err != nil {
 		return nil, err
 	}
-	config := &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: authorities}
+	config := &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: newCertificatePool(roots)}
 	if !isMissing(filepath.Join(directory, certificateFile)) {
 		certificate, err := loadKeyPair(directory)
 		if err != nil {
@@ -76,7 +79,7 @@ func (c *Certificates) GetServerConfig(protocols ...string) *tls.Config {
 				NextProtos:   protocols,
 				Certificates: []tls.Certificate{material.certificate},
 				ClientAuth:   tls.VerifyClientCertIfGiven,
-				ClientCAs:    material.authorities,
+				ClientCAs:    material.clientAuthorities,
 			}, nil
 		},
 	}
@@ -136,16 +139,21 @@ func (c *Certificates) reloadMaterial() {
 	}
 	c.lastFailure = ""
 	previous, leaf := c.current.Swap(material), material.certificate.Leaf
-	if !leaf.Equal(previous.certificate.Leaf) || !material.authorities.Equal(previous.authorities) {
+	if !leaf.Equal(previous.certificate.Leaf) || !material.clientAuthorities.Equal(previous.clientAuthorities) {
 		c.logger.Info("reloaded certificates", "directory", c.directory, "expiry", material.expiry)
 	}
 }
 
 func loadNodeMaterial(directory string) (*keyMaterial, error) {
-	authorities, err := loadAuthorities(directory)
+	clusterRoots, err := loadCertificateFile(filepath.Join(directory, authorityFile))
+	var clientRoots []*x509.Certificate
+	if path := filepath.Join(directory, clientAuthorityFile); err == nil && !isMissing(path) {
+		clientRoots, err = loadCertificateFile(path)
+	}
 	if err != nil {
 		return nil, err
 	}
+	authorities := newCertificatePool(clusterRoots)
 	certificate, err := loadKeyPair(directory)
 	if err != nil {
 		return nil, err
@@ -158,11 +166,10 @@ func loadNodeMaterial(directory string) (*keyMaterial, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, certificateFile), err)
 	}
-	return &keyMaterial{certificate: certificate, authorities: authorities, expiry: expiry}, nil
-}
-
-func loadAuthorities(directory string) (*x509.CertPool, error) {
-	return loadCertificatePool(filepath.Join(directory, authorityFile))
+	return &keyMaterial{
+		certificate: certificate, authorities: authorities, expiry: expiry,
+		clientAuthorities: newCertificatePool(slices.Concat(clusterRoots, clientRoots)), clusterRoots: clusterRoots, clientRoots: clientRoots,
+	}, nil
 }
 
 func loadKeyPair(directory string) (tls.Certificate, error) {

@@ -86,11 +86,15 @@ func (c *passwordChecker) findCached(name string, digest [sha256.Size]byte) *Pri
 func (c *passwordChecker) addCached(entry cachedPassword) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.cache) >= maxCachedPasswords {
-		for name := range c.cache { // Map order makes this a random eviction.
-			delete(c.cache, name)
+	evictIfFull(c.cache, maxCachedPasswords)
+	c.cache[entry.principal.Name] = entry
+}
+
+func evictIfFull[Key comparable, Value any](cache map[Key]Value, maxCount int) {
+	if len(cache) >= maxCount {
+		for key := range cache { // Map order makes this a random eviction.
+			delete(cache, key)
 			break
 		}
 	}
-	c.cache[entry.principal.Name] = entry
 }

@@ -44,13 +44,12 @@ func readPEMFile(path string) (content []byte, blocks []*pem.Block, err error) {
 	return content, blocks, nil
 }
 
-// loadCertificatePool returns every certificate of a PEM file, or an error.
-func loadCertificatePool(path string) (*x509.CertPool, error) {
+// loadCertificateFile returns every certificate of a PEM file, or an error.
+func loadCertificateFile(path string) (certificates []*x509.Certificate, _ error) {
 	_, blocks, err := readPEMFile(path)
 	if err != nil {
 		return nil, err
 	}
-	pool, certificateCount := x509.NewCertPool(), 0
 	for index, block := range blocks {
 		switch block.Type {
 		case "CERTIFICATE":
@@ -58,16 +57,23 @@ func loadCertificatePool(path string) (*x509.CertPool, error) {
 			if err != nil {
 				return nil, fmt.Errorf("%s: PEM block %d: %w", path, index+1, err)
 			}
-			pool.AddCert(certificate)
-			certificateCount++
+			certificates = append(certificates, certificate)
 		case "TRUSTED CERTIFICATE", "X509 CERTIFICATE", "PKCS7":
 			return nil, fmt.Errorf("%s: PEM block %d has the type %s; convert it to CERTIFICATE with openssl", path, index+1, block.Type)
 		}
 	}
-	if certificateCount == 0 {
+	if len(certificates) == 0 {
 		return nil, fmt.Errorf("%s holds no PEM certificate", path)
 	}
-	return pool, nil
+	return certificates, nil
+}
+
+func newCertificatePool(certificates []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
+	return pool
 }
 
 func loadKeyPairFiles(certificatePath, keyPath string) (tls.Certificate, error) {

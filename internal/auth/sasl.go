@@ -16,17 +16,31 @@ const (
 	scramSHA256 = "SCRAM-SHA-256"
 	scramSHA512 = "SCRAM-SHA-512"
 	plain       = "PLAIN"
+	// OAuthBearer is the only mechanism whose logins expire, and that a connection may therefore repeat.
+	OAuthBearer = "OAUTHBEARER"
 
 	maxSASLMessageBytes = 4 << 10
 )
 
-// Mechanisms are the supported SASL mechanisms.
+// Mechanisms are the SASL mechanisms that take a password.
 var Mechanisms = []string{scramSHA256, scramSHA512, plain}
+
+// ListMechanisms returns the SASL mechanisms that StartSASL accepts.
+func (a *Authenticator) ListMechanisms() []string {
+	if a.tokens == nil {
+		return slices.Clone(Mechanisms)
+	}
+	return append(slices.Clone(Mechanisms), OAuthBearer)
+}
 
 // Conversation is the server's side of one SASL login.
 type Conversation struct {
+	Mechanism string
+	// RequiredName, if set, refuses the token of any other user.
+	RequiredName string
+
 	authenticator *Authenticator
-	scram         *scram.ServerConversation // nil for PLAIN
+	scram         *scram.ServerConversation // nil for the other mechanisms
 	exchange      scramExchange
 	candidate     *Principal // granted once the client has proved the password
 	claimedName   string
@@ -41,13 +55,13 @@ func (c *Conversation) GetUserName() string {
 	return c.claimedName
 }
 
-// StartSASL begins a login with one of Mechanisms.
+// StartSASL begins a login with one of ListMechanisms.
 func (a *Authenticator) StartSASL(mechanism string) (*Conversation, error) {
-	if !slices.Contains(Mechanisms, mechanism) {
-		return nil, fmt.Errorf("SASL mechanism %.64q is not one of %s", mechanism, strings.Join(Mechanisms, ", "))
+	if !slices.Contains(a.ListMechanisms(), mechanism) {
+		return nil, fmt.Errorf("SASL mechanism %.64q is not one of %s", mechanism, strings.Join(a.ListMechanisms(), ", "))
 	}
-	conversation := &Conversation{authenticator: a}
-	if mechanism == plain {
+	conversation := &Conversation{Mechanism: mechanism, authenticator: a}
+	if mechanism == plain || mechanism == OAuthBearer {
 		return conversation, nil
 	}
 	hash := scram.SHA256
@@ -89,6 +103,10 @@ func (c *Conversation) findCredentials(name, mechanism string) (scram.StoredCred
 // Step answers one message of the client. The principal is not nil once the login has succeeded. An
 // error, which is one of CheckPassword's, ends the conversation.
 func (c *Conversation) Step(ctx context.Context, message []byte) (reply []byte, principal *Principal, err error) {
+	if c.Mechanism == OAuthBearer {
+		principal, err = c.checkBearerMessage(ctx, string(message))
+		return nil, principal, err
+	}
 	if len(message) > maxSASLMessageBytes {
 		return nil, nil, ErrBadCredentials
 	}
@@ -121,6 +139,18 @@ func (c *Conversation) Step(ctx context.Context, message []byte) (reply []byte, 
 	}
 	c.exchange.clientFirst, c.exchange.serverFirst = string(message), response
 	return []byte(response), nil, nil
+}
+
+func (c *Conversation) checkBearerMessage(ctx context.Context, message string) (*Principal, error) {
+	authorizationID, token := parseBearerMessage(message)
+	principal, err := c.authenticator.CheckToken(ctx, token)
+	if err != nil {
+		return nil, err
+	}
+	if c.claimedName = principal.Name; !isOwnIdentity(authorizationID, principal.Name) || !isOwnIdentity(c.RequiredName, principal.Name) {
+		return nil, newLoginError("the token is for user %q, and the connection is or asks to be another's", principal.Name)
+	}
+	return principal, nil
 }
 
 // isOwnIdentity reports that a client does not ask to act as another user.

@@ -58,7 +58,11 @@ SIGTERM transfers leadership to other nodes, then exits with code 0.`,
 	// large cluster, where that is rare; its other clients then recover in under 2 s (journal/client-failover.md).
 	flags.StringSliceVar(&notifiedLibraries, "failure-notices", []string{"librdkafka", "java"},
 		"client `libraries` that are told when another node has gone silent: librdkafka, java, franz-go or none")
-	flags.StringVar(&config.TLSDirectory, "tls-dir", "", "`directory` with ca.crt, tls.crt and tls.key; turns on TLS and authentication")
+	flags.StringVar(&config.TLSDirectory, "tls-dir", "", "`directory` with ca.crt, tls.crt, tls.key and optionally client-ca.crt; turns on TLS and authentication")
+	flags.StringVar(&config.Tokens.KeySet, "oauth-jwks", "", "https `URL` or file of the token issuer's JSON Web Key Set; turns on OAUTHBEARER and bearer tokens")
+	flags.StringVar(&config.Tokens.Issuer, "oauth-issuer", "", "`value` that a token's iss claim must have")
+	flags.StringVar(&config.Tokens.Audience, "oauth-audience", "", "`value` that a token's aud claim must include")
+	flags.StringVar(&config.Tokens.UserClaim, "oauth-user-claim", "sub", "`claim` of a token that holds the user's name")
 	flags.StringVar(&config.AuditLogPath, "audit-log", "", "`file` for the audit log as JSON Lines, rotated at 64 MiB with 4 older files (default: the node's log)")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "permit addresses beyond loopback without TLS and authentication")
 	flags.Var(&memoryLimit, "memory-limit", "memory budget of the process, which scales its caches and queues (default: 3/4 of the cgroup's limit, or 1/4 of the machine's memory, at most 4GiB)")

@@ -21,7 +21,7 @@ func newUserCommand() *cobra.Command {
 			Short:   "Create a user, who has no right until 'pacelog acl add' grants one",
 			Example: "  pacelog user create truck-17\n  pacelog user create pipeline --new-password-file secret.txt",
 		}, "Created user %s.", (*api.Client).CreateUser),
-		newUserImportCommand(), newUserListCommand(),
+		newUserRegisterCommand(), newUserImportCommand(), newUserListCommand(),
 		newPasswordCommand(&cobra.Command{
 			Use:     "rotate USER",
 			Short:   "Replace a user's password",
@@ -70,6 +70,19 @@ func mayHaveTakenEffect(err error) bool {
 		return !failure.wasUnsent && isTransient(err)
 	}
 	return !errors.As(err, new(*controller.Error))
+}
+
+func newUserRegisterCommand() *cobra.Command {
+	return newAdminCommand(&cobra.Command{
+		Use:     "register NAME...",
+		Short:   "Create users without a password, who log in by certificate or token; existing ones stay as they are",
+		Example: "  pacelog user register billing truck-17\n  xargs pacelog user register < names.txt",
+	}, func(s *session, names []string) error {
+		if err := s.client.RegisterUsers(s.ctx, names); err != nil {
+			return err
+		}
+		return s.printMessage(map[string]int{"user_count": len(names)}, "Registered %s.", formatCount(len(names), "user"))
+	})
 }
 
 func newUserImportCommand() *cobra.Command {

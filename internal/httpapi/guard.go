@@ -115,30 +115,42 @@ func (s *Server) isAllowedWithOldCatalog(r *http.Request) bool {
 	return r.Method == http.MethodGet && (isDiagnosis || path == "/metrics" || path == "/" || strings.HasPrefix(path, "/dashboard/"))
 }
 
+const loginAdvice = "send a user name and password with HTTP basic authentication, a bearer token, or a certificate that is not revoked"
+
 func (s *Server) authenticateRequest(r *http.Request) (*auth.Principal, *apiError) {
 	authenticator := s.config.Authenticator
 	if authenticator == nil {
 		return auth.Anonymous, nil
 	}
 	name, password, hasPassword := r.BasicAuth()
-	hasCertificate := r.TLS != nil && len(r.TLS.PeerCertificates) > 0
-	if !s.node.AreUsersCurrent() && (hasPassword || hasCertificate && !s.isAllowedWithOldCatalog(r)) {
+	token, hasToken := auth.CutBearerScheme(r.Header.Get("Authorization"))
+	hasCertificate := !hasPassword && !hasToken && r.TLS != nil && len(r.TLS.PeerCertificates) > 0
+	needsUsers := !hasCertificate || len(r.TLS.VerifiedChains) > 0 && !authenticator.HasAdminCertificate(r.TLS)
+	if !hasPassword && !hasToken && !hasCertificate {
+		return nil, newError(errUnauthenticated, "%s", loginAdvice)
+	}
+	if !s.node.AreUsersCurrent() && (needsUsers || !s.isAllowedWithOldCatalog(r)) {
 		return nil, newError(errUnavailable, "this node admits no login until a metadata leader has confirmed its users and revocations; "+
 			"with the admin certificate, run pacelog cluster status or, for a new cluster, pacelog cluster init")
 	}
-	if !hasPassword {
-		if principal := authenticator.GetCertificatePrincipal(r.TLS); principal != nil {
-			getConnection(r).watchRequest(r, principal)
-			return principal, nil
+	checkLogin := func() (*auth.Principal, error) {
+		switch {
+		case hasPassword:
+			return s.checkPassword(r.Context(), name, password)
+		case hasToken:
+			return s.checkToken(r.Context(), token)
 		}
-		return nil, newError(errUnauthenticated, "send a user name and password with HTTP basic authentication, or an admin certificate that is not revoked")
+		return authenticator.CheckCertificate(r.TLS)
 	}
 	catalog, isDenialFinal := s.node.GetCatalog(), true
-	principal, err := s.checkPassword(r.Context(), name, password)
+	principal, err := checkLogin()
+	if err != nil && !needsUsers {
+		return nil, newError(errUnauthenticated, "%v; %s", err, loginAdvice)
+	}
 	if errors.Is(err, auth.ErrBadCredentials) {
 		isDenialFinal = s.confirmAccessRules(r.Context())
 		if isDenialFinal && s.node.GetCatalog() != catalog {
-			principal, err = s.checkPassword(r.Context(), name, password)
+			principal, err = checkLogin()
 		}
 	}
 	switch {

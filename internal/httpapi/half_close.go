@@ -27,11 +27,23 @@ func delayCancellation(parent context.Context, delay time.Duration) (context.Con
 }
 
 func (s *Server) checkPassword(ctx context.Context, name, password string) (*auth.Principal, error) {
-	principal, err := s.config.Authenticator.CheckPassword(ctx, name, password)
+	return runLogin(ctx, func(ctx context.Context) (*auth.Principal, error) {
+		return s.config.Authenticator.CheckPassword(ctx, name, password)
+	})
+}
+
+func (s *Server) checkToken(ctx context.Context, token string) (*auth.Principal, error) {
+	return runLogin(ctx, func(ctx context.Context) (*auth.Principal, error) {
+		return s.config.Authenticator.CheckToken(ctx, token)
+	})
+}
+
+func runLogin(ctx context.Context, checkLogin func(context.Context) (*auth.Principal, error)) (*auth.Principal, error) {
+	principal, err := checkLogin(ctx)
 	if !errors.Is(err, context.Canceled) {
 		return principal, err
 	}
 	ctx, cancel := detachContext(ctx, halfClosedLoginTimeout)
 	defer cancel()
-	return s.config.Authenticator.CheckPassword(ctx, name, password)
+	return checkLogin(ctx)
 }

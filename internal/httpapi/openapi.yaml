@@ -7,6 +7,7 @@ info:
     Unknown and repeated query parameters are refused. /v1/admin-openapi.yaml describes the admin API.
 security:
   - basic: []
+  - bearer: []
   - adminCertificate: []
   - {}
 paths:
@@ -228,7 +229,8 @@ paths:
 components:
   securitySchemes:
     basic: {type: http, scheme: basic}
-    adminCertificate: {type: mutualTLS}
+    bearer: {type: http, scheme: bearer, bearerFormat: JWT}
+    adminCertificate: {type: mutualTLS, description: "The admin certificate, or a user's certificate from an authority in client-ca.crt."}
   parameters:
     topic: {name: topic, in: path, required: true, schema: {type: string}}
     partitionPath: {name: partition, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 2147483647}}

@@ -71,7 +71,8 @@ func (c *connection) checkDescribeRight(topicName string) error {
 
 // closeIfRevoked precedes each request, because a revocation can succeed before its watch has closed the connection.
 func (c *connection) closeIfRevoked() error {
-	if c.principal == nil || !c.principal.IsRevoked() {
+	// An idle client renews its token only before its next request, which may be after the expiry.
+	if c.principal == nil || !c.principal.IsRevoked() || c.getRequestKey() == kmsg.SASLHandshake {
 		return nil
 	}
 	c.abort(closeRevoked)

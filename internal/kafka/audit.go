@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,11 +21,15 @@ type resourceDenial struct {
 
 func (d resourceDenial) Unwrap() error { return d.error }
 
+func (c *connection) getRequestKey() kmsg.Key {
+	return kmsg.Key(binary.BigEndian.Uint16(c.keyAndVersion[:]))
+}
+
 // newAuditEvent describes the current request.
 func (c *connection) newAuditEvent(outcome audit.Outcome, resource string) audit.Event {
 	event := audit.Event{
 		Protocol: audit.Kafka, Address: c.clientAddress, ClientID: c.clientID, Outcome: outcome, Resource: resource,
-		Operation: kmsg.NameForKey(int16(binary.BigEndian.Uint16(c.keyAndVersion[:]))),
+		Operation: c.getRequestKey().Name(),
 	}
 	if c.principal != nil {
 		event.Principal = c.principal.Name
@@ -52,6 +57,10 @@ func (c *connection) auditFailedLogin(err error) {
 	event := c.newAuditEvent(audit.LoginFailed, "")
 	if event.Operation, event.Error = "login", err.Error(); c.conversation != nil {
 		event.Principal = c.conversation.GetUserName()
+	} else if stream, isTLS := c.stream.(*tls.Conn); isTLS && c.server.config.Authenticator != nil && len(stream.ConnectionState().VerifiedChains) > 0 {
+		if _, cause := c.server.config.Authenticator.CheckCertificate(new(stream.ConnectionState())); cause != nil {
+			event.Error = cause.Error()
+		}
 	}
 	c.server.config.Audit.Record(event)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -17,7 +18,7 @@ func (s *Server) listMechanisms() []string {
 	if s.config.Authenticator == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(auth.Mechanisms), func(name string) bool { return name == "PLAIN" && s.config.TLS == nil })
+	return slices.DeleteFunc(s.config.Authenticator.ListMechanisms(), func(name string) bool { return name == "PLAIN" && s.config.TLS == nil })
 }
 
 func (c *call) closeAfterResponse(err error) {
@@ -27,8 +28,10 @@ func (c *call) closeAfterResponse(err error) {
 func (c *call) handleSASLHandshake(request *kmsg.SASLHandshakeRequest) *kmsg.SASLHandshakeResponse {
 	response := &kmsg.SASLHandshakeResponse{SupportedMechanisms: c.server.listMechanisms()}
 	var err error
+	// A client replaces its token on the same connection (KIP-368).
+	isRenewal := c.principal != nil && c.conversation != nil && c.conversation.Mechanism == auth.OAuthBearer && request.Mechanism == auth.OAuthBearer
 	switch {
-	case c.server.config.Authenticator == nil || c.conversation != nil || c.hasProduced:
+	case c.server.config.Authenticator == nil || (c.conversation != nil || c.hasProduced) && !isRenewal:
 		response.ErrorCode, err = kerr.IllegalSaslState.Code, errors.New("unexpected SaslHandshake: authentication is off, or the connection is already in use")
 	case !slices.Contains(response.SupportedMechanisms, request.Mechanism):
 		response.ErrorCode, err = kerr.UnsupportedSaslMechanism.Code, fmt.Errorf("SASL mechanism %.40q is not supported", request.Mechanism)
@@ -40,6 +43,9 @@ func (c *call) handleSASLHandshake(request *kmsg.SASLHandshakeRequest) *kmsg.SAS
 	if err != nil {
 		c.closeAfterResponse(err)
 		return response
+	}
+	if isRenewal {
+		c.conversation.RequiredName, c.mayLoginBeOutdated = c.principal.Name, false
 	}
 	c.principal = nil // SASL replaces a login by certificate
 	c.setDeadline(loginTimeout)
@@ -62,6 +68,8 @@ func (c *call) handleSASLAuthenticate(request *kmsg.SASLAuthenticateRequest) err
 	if err != nil {
 		response.ErrorMessage = getMessage(err)
 		c.closeAfterResponse(err)
+	} else if c.principal != nil && !c.principal.Expiry.IsZero() {
+		response.SessionLifetimeMillis = max(1, time.Until(c.principal.Expiry).Milliseconds())
 	}
 	c.output.writeMessage(response, c.version)
 	return nil

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"pacelog/internal/auth"
 	"pacelog/internal/ids"
 	"pacelog/internal/kafka"
 	"pacelog/internal/memory"
@@ -48,6 +49,7 @@ type Config struct {
 	NotifiedLibraries []kafka.ClientLibrary
 	// TLSDirectory holds the node's certificates. It turns on TLS and authentication on every listener.
 	TLSDirectory string
+	Tokens       auth.TokenConfig
 	// AuditLogPath names the file of the audit log. If it is empty, the events go to the node's log.
 	AuditLogPath string
 	// IsInsecure permits listeners beyond loopback without TLS and authentication.

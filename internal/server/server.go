@@ -38,7 +38,8 @@ const (
 type server struct {
 	config       Config
 	dependencies Dependencies
-	certificates *auth.Certificates // nil without TLS
+	certificates *auth.Certificates  // nil without TLS
+	tokens       *auth.TokenVerifier // nil without an issuer
 	auditLog     *audit.Log
 }
 
@@ -61,6 +62,9 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) error {
 		if s.certificates, err = auth.LoadCertificates(config.TLSDirectory, dependencies.Logger); err != nil {
 			return fmt.Errorf("--tls-dir: %w", err)
 		}
+	}
+	if err := s.loadTokenVerifier(); err != nil {
+		return err
 	}
 	lock, err := lockDataDirectory(config.DataDirectory)
 	if err != nil {
@@ -199,9 +203,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	limits := s.getConnectionLimits()
 	kafkaConfig.Limits.MaxConnections, httpConfig.Limits.MaxConnections = limits.kafkaCount, limits.httpCount
 	if s.certificates != nil {
-		authenticator := auth.NewAuthenticator(n.GetCatalog)
-		go authenticator.Run(ctx, n.WatchTopology)
-		go authenticator.CreateDecoySecret(ctx, n.Execute)
+		authenticator := s.startAuthenticator(ctx, n)
 		kafkaConfig.TLS = s.certificates.GetServerConfig()
 		kafkaConfig.Authenticator, httpConfig.Authenticator = authenticator, authenticator
 	}
@@ -210,7 +212,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	s.acceptDrops(n, kafkaServer)
 	adminService := admin.New(n, kafkaServer)
 	adminService.SetAuditLog(s.auditLog)
-	adminService.SetCertificates(s.certificates)
+	adminService.SetCredentialSources(s.certificates, s.tokens)
 	kafkaServer.SetClusterAdmin(adminService)
 	go watchStorage(ctx, s.config.DataDirectory, logger, adminService.SetStorageWarnings)
 	adminService.PublishKafkaListener(s.config.describeKafkaListener())

@@ -1,0 +1,176 @@
+package auth
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"golang.org/x/sync/singleflight"
+
+	"pacelog/internal/retry"
+)
+
+const (
+	// keyRefreshInterval bounds how long a withdrawn key is accepted while the issuer is reachable.
+	keyRefreshInterval = 5 * time.Minute
+	// minKeyRefreshInterval bounds the requests to the issuer that tokens with unknown key IDs cause.
+	minKeyRefreshInterval = 5 * time.Second
+	keyFetchTimeout       = 5 * time.Second
+	maxKeySetBytes        = 1 << 20
+)
+
+// keySet holds the issuer's public keys. It keeps the previous ones while it cannot load them.
+type keySet struct {
+	source string
+	logger *slog.Logger
+
+	keys      atomic.Pointer[[]jose.JSONWebKey] // nil until the first load has succeeded
+	lastLoad  atomic.Pointer[keyLoad]
+	refreshes singleflight.Group
+}
+
+type keyLoad struct {
+	time time.Time
+	err  error
+}
+
+// NewTokenVerifier checks config, and loads its key set if that is a file. The caller must call Run.
+func NewTokenVerifier(config TokenConfig, logger *slog.Logger) (*TokenVerifier, error) {
+	if config.KeySet == "" || config.Issuer == "" || config.Audience == "" || config.UserClaim == "" {
+		return nil, errors.New("logins by token need --oauth-jwks, --oauth-issuer, --oauth-audience and --oauth-user-claim")
+	}
+	verifier := &TokenVerifier{config, &keySet{source: config.KeySet, logger: logger}}
+	verifier.lastLoad.Store(&keyLoad{})
+	if !verifier.isURL() {
+		keys, err := verifier.loadKeys()
+		if err != nil {
+			return nil, fmt.Errorf("--oauth-jwks: %w", err)
+		}
+		verifier.keys.Store(&keys)
+		return verifier, nil
+	}
+	parsed, err := url.Parse(config.KeySet)
+	if err != nil || parsed.Host == "" || parsed.User != nil {
+		return nil, errors.New("--oauth-jwks must be a file, or a URL of the form https://HOST/PATH without a user or password")
+	}
+	if address, _ := netip.ParseAddr(parsed.Hostname()); parsed.Scheme != "https" && (parsed.Scheme != "http" || !address.IsLoopback()) {
+		return nil, fmt.Errorf("--oauth-jwks %s must use https, unless its host is a loopback address", config.KeySet)
+	}
+	return verifier, nil
+}
+
+func (s *keySet) isURL() bool { return strings.Contains(s.source, "://") }
+
+// Run refreshes the keys until ctx ends.
+func (s *keySet) Run(ctx context.Context) {
+	for {
+		delay := keyRefreshInterval
+		if s.refreshKeys(ctx) != nil {
+			delay = 2 * minKeyRefreshInterval
+		}
+		if !retry.Sleep(ctx, delay) {
+			return
+		}
+	}
+}
+
+// GetFailure returns why the latest load of the keys failed, or nil.
+func (s *keySet) GetFailure() error { return s.lastLoad.Load().err }
+
+// findKeys returns the keys that may have signed a token with keyID, which may be empty.
+func (s *keySet) findKeys(ctx context.Context, keyID string) ([]jose.JSONWebKey, error) {
+	selectKeys := func() []jose.JSONWebKey {
+		if keys := s.keys.Load(); keys != nil {
+			return slices.DeleteFunc(slices.Clone(*keys), func(key jose.JSONWebKey) bool { return keyID != "" && key.KeyID != "" && key.KeyID != keyID })
+		}
+		return nil
+	}
+	if keys := selectKeys(); len(keys) > 0 {
+		return keys, nil
+	}
+	// The issuer may have just added the key. A refusal is final for clients, so it needs a load that began after the token arrived.
+	if !retry.Sleep(ctx, time.Until(s.lastLoad.Load().time.Add(minKeyRefreshInterval))) {
+		return nil, ctx.Err()
+	}
+	if err := s.refreshKeys(ctx); err != nil {
+		return nil, fmt.Errorf("%w: the issuer's keys are unavailable", ErrBusy)
+	}
+	return selectKeys(), nil
+}
+
+// refreshKeys loads the keys, unless another caller has just done so.
+func (s *keySet) refreshKeys(ctx context.Context) error {
+	results := s.refreshes.DoChan("", func() (any, error) {
+		previous := s.lastLoad.Load()
+		if time.Since(previous.time) < minKeyRefreshInterval {
+			return nil, previous.err
+		}
+		keys, err := s.loadKeys()
+		if err == nil {
+			s.keys.Store(&keys)
+		} else if previous.err == nil {
+			s.logger.Warn("cannot load the token issuer's keys; any previous ones stay in use", "error", err)
+		}
+		s.lastLoad.Store(&keyLoad{time.Now(), err})
+		return nil, err
+	})
+	select {
+	case result := <-results:
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// loadKeys skips the keys that are not for signatures, or of a type that the library lacks, as RFC 7517 asks.
+func (s *keySet) loadKeys() (keys []jose.JSONWebKey, _ error) {
+	readSource := readTextFile
+	if s.isURL() {
+		readSource = fetchKeySet
+	}
+	content, err := readSource(s.source)
+	if err != nil {
+		return nil, err
+	}
+	var set struct{ Keys []json.RawMessage }
+	if err := json.Unmarshal(content, &set); err != nil {
+		return nil, fmt.Errorf("%s is not a JSON Web Key Set: %w", s.source, err)
+	}
+	for index, encoded := range set.Keys {
+		var key jose.JSONWebKey
+		if err := key.UnmarshalJSON(encoded); err != nil {
+			s.logger.Warn("skipped an unreadable key of the token issuer", "source", s.source, "index", index, "error", err)
+		} else if key.IsPublic() && key.Use != "enc" {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil, fmt.Errorf(`%s has no public signing key in its member "keys"; give the issuer's jwks_uri, or a copy of that document`, s.source)
+	}
+	return keys, nil
+}
+
+// fetchKeySet follows no redirect, which could leave https or the host that the operator has named.
+func fetchKeySet(address string) ([]byte, error) {
+	client := http.Client{Timeout: keyFetchTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	response, err := client.Get(address)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answered with status %d, expected 200", address, response.StatusCode)
+	}
+	return io.ReadAll(http.MaxBytesReader(nil, response.Body, maxKeySetBytes))
+}
