@@ -108,6 +108,8 @@ type testNode struct {
 	jobTime         time.Duration
 	isDown          bool
 	isDiskFull      bool
+	// isBulkFrameRefused, unless nil, decides whether the lane is full.
+	isBulkFrameRefused func() bool
 }
 
 func (n *testNode) GetReplica(group ids.Group) Replica {
@@ -119,7 +121,10 @@ func (n *testNode) GetReplica(group ids.Group) Replica {
 
 func (n *testNode) HasDiskSpace(ids.Group, bool) bool { return !n.isDiskFull }
 
-func (n *testNode) SendCatchUp(peer ids.Node, _ transport.Lane, parts ...[]byte) bool {
+func (n *testNode) SendCatchUp(peer ids.Node, lane transport.Lane, parts ...[]byte) bool {
+	if lane == transport.Bulk && n.isBulkFrameRefused != nil && n.isBulkFrameRefused() {
+		return false
+	}
 	target := n.cluster.nodes[peer]
 	for _, delivery := range n.cluster.disturbMessage(slices.Concat(parts...)) {
 		n.cluster.clock.After(delivery.delay, func() {

@@ -36,6 +36,7 @@ type outboundStream struct {
 	activeTime   time.Duration
 	readingBytes int64
 	isExhausted  bool // nothing beyond blocks can be read
+	isBlocked    bool // the lane has refused an answer since the last tick
 }
 
 // sender serves the requests of other nodes.
@@ -140,15 +141,16 @@ func (s *sender) handleClose(peer ids.Node, m *message) {
 }
 
 // sendRefusal uses the lane of the chunks, so that all of the stream's chunks arrive before it.
-func (s *sender) sendRefusal(peer ids.Node, group ids.Group, streamID uint64) {
+func (s *sender) sendRefusal(peer ids.Node, group ids.Group, streamID uint64) (isSent bool) {
 	refusal := message{kind: kindRefusal, group: group, stream: streamID}
-	s.host.SendCatchUp(peer, transport.Bulk, refusal.encodeHeader())
+	return s.host.SendCatchUp(peer, transport.Bulk, refusal.encodeHeader())
 }
 
 func (s *sender) handleTick(now time.Duration) {
 	s.releaseExternalReplies(func(reply externalReply) bool { return now > reply.deadline })
 	s.unsent = slices.DeleteFunc(s.unsent, func(entry unsentBlocks) bool { return now > entry.expiryTime })
 	for _, stream := range s.streams {
+		stream.isBlocked = false
 		for len(stream.unconfirmed) > 0 && now-stream.unconfirmed[0].time > receiptTimeout {
 			s.window.usedBytes -= releaseReservations(&stream.unconfirmed, stream.unconfirmed[0].sequence)
 		}
@@ -174,9 +176,7 @@ func (s *sender) serveRequests() {
 	isWindowFree := s.sendExternalReplies()
 	for {
 		s.startReads()
-		index := slices.IndexFunc(s.streams, func(stream *outboundStream) bool {
-			return len(stream.requests) > 0 && (stream.isExhausted || getEncodedBytes(stream.blocks) >= s.getAnswerBytes(stream)/2)
-		})
+		index := slices.IndexFunc(s.streams, s.canAnswer)
 		if index < 0 || !isWindowFree {
 			return
 		}
@@ -187,6 +187,25 @@ func (s *sender) serveRequests() {
 		s.streams = append(slices.Delete(s.streams, index, index+1), stream)
 		s.answerRequest(stream)
 	}
+}
+
+// canAnswer reports that the stream has a request, blocks for it, and room in the lane to its peer.
+func (s *sender) canAnswer(stream *outboundStream) bool {
+	if len(stream.requests) == 0 || stream.isBlocked || !stream.isExhausted && getEncodedBytes(stream.blocks) < s.getAnswerBytes(stream)/2 {
+		return false
+	}
+	return s.window.usedBytes < transport.MaxBulkInflightBytes || s.countUnconfirmedBytes(stream.peer) < transport.MaxBulkInflightBytes
+}
+
+func (s *sender) countUnconfirmedBytes(peer ids.Node) (total int64) {
+	for _, stream := range s.streams {
+		if stream.peer == peer {
+			for _, chunk := range stream.unconfirmed {
+				total += chunk.bytes
+			}
+		}
+	}
+	return total
 }
 
 // getAnswerBytes returns the size that the answer to the oldest request aims for.
@@ -257,13 +276,13 @@ func (s *sender) readBlocks(stream *outboundStream, readBytes int64) {
 }
 
 // answerRequest sends the blocks that fit the oldest request, which may be none, or a refusal if no
-// block could be read.
+// block could be read. The request stays until the lane takes its answer, because the last one of a stream has no successor.
 func (s *sender) answerRequest(stream *outboundStream) {
 	request, answerBytes := stream.requests[0], s.getAnswerBytes(stream)
-	stream.requests = stream.requests[1:]
 	if len(stream.blocks) == 0 {
-		stream.requests = nil
-		s.sendRefusal(stream.peer, stream.group, stream.id)
+		if stream.isBlocked = !s.sendRefusal(stream.peer, stream.group, stream.id); !stream.isBlocked {
+			stream.requests = nil
+		}
 		return
 	}
 	chunk := message{kind: kindChunk, group: stream.group, stream: stream.id, sequence: request.sequence}
@@ -281,10 +300,10 @@ func (s *sender) answerRequest(stream *outboundStream) {
 		parts = append(parts, block.Encoded)
 	}
 	parts[0] = chunk.encodeHeader()
-	if !s.host.SendCatchUp(stream.peer, transport.Bulk, parts...) {
-		return // the blocks answer the next request, or the receiver times out
+	if stream.isBlocked = !s.host.SendCatchUp(stream.peer, transport.Bulk, parts...); stream.isBlocked {
+		return
 	}
-	stream.blocks = slices.Delete(stream.blocks, 0, len(parts)-1)
+	stream.requests, stream.blocks = stream.requests[1:], slices.Delete(stream.blocks, 0, len(parts)-1)
 	stream.activeTime = s.loop.Now()
 	stream.unconfirmed = append(stream.unconfirmed, reservation{sequence: request.sequence, bytes: chunkBytes, time: stream.activeTime})
 	s.window.usedBytes += chunkBytes

@@ -15,9 +15,13 @@ const (
 	maxIdleBufferBytes = 16 << 10
 )
 
+// MaxBulkInflightBytes is what a sender may leave unconfirmed on one peer's bulk lane. The rest of the lane's queue is for
+// calls and their replies.
+const MaxBulkInflightBytes = 12 << 20
+
 // queueLimitBytes is the backlog at which a lane drops frames. Senders bound their bytes in flight
 // well below it, so it is reached only if the peer has stopped reading.
-var queueLimitBytes = [LaneCount]int{Control: 4 << 20, Live: 32 << 20, Bulk: 16 << 20}
+var queueLimitBytes = [LaneCount]int{Control: 4 << 20, Live: 32 << 20, Bulk: MaxBulkInflightBytes + 4<<20}
 
 // sendQueue holds the encoded frames for one connection, which may not exist yet.
 //

@@ -1,0 +1,29 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRefusedChunksCauseNoStreamTimeout(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 2, Options{})
+	frameCount := 0
+	c.nodes[leaderID].isBulkFrameRefused = func() bool { frameCount++; return frameCount%2 == 1 }
+	c.addGroup(testGroup, mebibyte)
+	require.Less(t, c.runUntilIdle(), minStreamTimeout/2)
+	require.Greater(t, frameCount, 2)
+	c.requireComplete()
+}
+
+func TestChunkIsSentOnceTheLaneHasRoom(t *testing.T) {
+	t.Parallel()
+	const fullTime = 300 * time.Millisecond
+	c := newTestCluster(t, 2, Options{})
+	c.nodes[leaderID].isBulkFrameRefused = func() bool { return c.clock.Now() < fullTime }
+	c.addGroup(testGroup, 10*recordBytes)
+	require.Less(t, c.runUntilIdle(), fullTime+3*tickInterval)
+	c.requireComplete()
+}
