@@ -149,7 +149,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Stores: &n.stores,
 	})
 	n.backfill.Init(n.process, backfill.Dependencies{
-		CatchUp: n.catchUp, Scheduler: n.scheduler, WAL: &n.wal, Disk: &n.disk, Peers: &n.peers, Groups: &n.groups,
+		CatchUp: n.catchUp, Scheduler: n.scheduler, Disk: &n.disk, Peers: &n.peers, Groups: &n.groups,
 		Routes: &n.routes, Rollback: &n.rollback, Stores: &n.stores, Flusher: &n.flusher, Compactor: &n.compactor,
 		Reuse: &n.reuse,
 	})

@@ -3,10 +3,6 @@ package raft
 import "time"
 
 const (
-	// bypassInterval is how often a bypassing follower saves and acknowledges its commit index. It is below
-	// retransmitTimeout, and bounds with maxHeldBytes what the leader's windows must cover.
-	bypassInterval = 250 * time.Millisecond
-	maxHeldBytes   = maxFollowerInflightBytes / 8
 	// A held entry that is not known to be committed after maxHoldTime is saved, and so is every entry of the
 	// next promptSavePeriod. It exceeds commitDelay, one tick and a slow commit.
 	maxHoldTime      = 75 * time.Millisecond
@@ -15,14 +11,16 @@ const (
 
 // bypassState belongs to a follower that keeps new entries out of its WAL, to leave the disk to backfill.
 //
-// It holds them in memory and does not acknowledge them. Those that commit anyway have committed without
-// this replica, so a gap may cover them: it saves a checkpoint in their place, exactly as if the leader had
-// sent one. The records reach the disk once, in a segment, and a crash before that leaves a gap.
+// It holds them in memory, and acknowledges each only once it has committed without this replica. Such an
+// acknowledgement decides no commit. It only opens the leader's window, so it needs no write: a crash returns the replica
+// to its last saved entry, as if it had been offline since. Before it next saves anything, it saves a checkpoint in place
+// of the skipped entries, exactly as if the leader had sent one. The records reach the disk once, in a segment.
 type bypassState struct {
-	isEnabled       bool
+	isEnabled bool
+	// skippedIndex is the last committed entry that was acknowledged or passed over without a write.
+	skippedIndex    uint64
 	skippedBytes    int64
-	checkpointBytes int           // of the last state that was saved
-	saveTime        time.Duration // of the last periodic save
+	checkpointBytes int // of the last state that was saved
 	promptSaveUntil time.Duration
 	// watchedIndex was the last index at watchTime.
 	watchedIndex uint64
@@ -47,17 +45,28 @@ func (g *Group) hasHeldEntries() bool {
 	return (g.role != Leader || g.IsDiskless()) && g.savedIndex < g.GetLastIndex()
 }
 
-// canHoldEntries is false until the leader has its first acknowledgement, without which it only probes.
+// canHoldEntries is false until the leader has its first acknowledgement, without which it only probes. Only saved
+// entries reach a vote floor.
 func (g *Group) canHoldEntries() bool {
-	return g.bypass.isEnabled && g.follower.acknowledgedIndex > 0 && !g.IsCommitWaiting()
+	return g.bypass.isEnabled && g.follower.acknowledgedIndex > 0 && !g.IsCommitWaiting() && !g.HasVoteFloor()
 }
 
-// holdEntries takes the place of saving and acknowledging the entries through index.
+// holdEntries takes the place of saving the entries through index.
 func (g *Group) holdEntries(index uint64) {
 	g.follower.verifiedIndex, g.tail.lastAppendTime = max(g.follower.verifiedIndex, index), g.host.Now()
-	if g.tail.countBytes(g.savedIndex, g.GetLastIndex()) >= maxHeldBytes {
-		g.SaveHeldEntries()
+	g.markCommittedAsSkipped()
+	g.acknowledge(index)
+}
+
+// getAcknowledgeableIndex returns the index through which every entry is either saved or known to be committed.
+func (g *Group) getAcknowledgeableIndex() uint64 { return max(g.savedIndex, g.bypass.skippedIndex) }
+
+func (g *Group) markCommittedAsSkipped() {
+	b := &g.bypass
+	for index := max(g.getAcknowledgeableIndex(), g.tail.baseIndex) + 1; index <= g.commit; index++ {
+		b.skippedBytes += int64(g.tail.getEntry(index).GetStoredBytes() + entryOverheadBytes)
 	}
+	b.skippedIndex = g.commit
 }
 
 // SaveHeldEntries makes the WAL describe the whole log. It precedes a vote, a base and a leader's checkpoint.
@@ -65,10 +74,19 @@ func (g *Group) SaveHeldEntries() {
 	if !g.hasHeldEntries() {
 		return
 	}
-	if g.skipCommittedEntries(); g.hasHeldEntries() {
+	g.skipCommittedEntries()
+	g.saveRemainingEntries()
+	g.acknowledgeSaved()
+}
+
+// saveRemainingEntries saves the entries that the WAL lacks, after a checkpoint if the tail has dropped some of them.
+func (g *Group) saveRemainingEntries() {
+	if g.savedIndex < g.tail.baseIndex {
+		g.skipCommittedEntries()
+	}
+	if g.hasHeldEntries() {
 		g.saveEntries(false)
 	}
-	g.acknowledgeSaved()
 }
 
 // skipCommittedEntries saves a checkpoint in place of the held entries that have committed, unless that
@@ -80,9 +98,7 @@ func (g *Group) skipCommittedEntries() {
 	}
 	checkpoint := g.buildCheckpoint()
 	g.saveCheckpoint(checkpoint)
-	for index := max(g.savedIndex, g.tail.baseIndex) + 1; index <= g.commit; index++ {
-		b.skippedBytes += int64(g.tail.getEntry(index).GetStoredBytes() + entryOverheadBytes)
-	}
+	g.markCommittedAsSkipped()
 	g.savedIndex, g.savedCommit, b.checkpointBytes = g.commit, g.commit, len(checkpoint.State)
 }
 
@@ -97,17 +113,8 @@ func (g *Group) tickBypass(now time.Duration) {
 	if b.watchedIndex <= max(g.commit, g.savedIndex) || !g.hasHeldEntries() {
 		b.watchedIndex, b.watchTime = g.GetLastIndex(), now
 	}
-	switch {
-	case now-b.watchTime >= maxHoldTime:
+	if now-b.watchTime >= maxHoldTime {
 		b.promptSaveUntil = now + promptSavePeriod
 		g.SaveHeldEntries()
-	case g.savedIndex < g.commit && now/bypassInterval != b.saveTime/bypassInterval:
-		// The saves of all groups fall on the same tick, so they share a WAL write. Uncommitted entries stay
-		// held: each run of saved entries would split the gap that a crash leaves.
-		if g.skipCommittedEntries(); g.savedIndex < g.commit {
-			g.saveEntries(false)
-		}
-		g.acknowledgeSaved()
 	}
-	b.saveTime = now
 }

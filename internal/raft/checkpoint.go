@@ -67,7 +67,11 @@ func (g *Group) TrimTermStarts(logStart int64) {
 // GetMinDurableIndex returns the index through which every member durably holds the log. It requires the Leader role.
 func (g *Group) GetMinDurableIndex() uint64 {
 	index := g.leader.durableIndex
-	g.VisitProgress(func(progress Progress) { index = min(index, progress.MatchIndex) })
+	for _, f := range g.leader.followers {
+		if !f.isSelf {
+			index = min(index, f.heldIndex) // matchIndex includes entries that bypassed the WAL
+		}
+	}
 	return index
 }
 

@@ -30,5 +30,5 @@ func (g *Group) getTrimLimit() uint64 {
 	if g.IsDiskless() {
 		return g.commit
 	}
-	return g.savedIndex
+	return g.getAcknowledgeableIndex()
 }

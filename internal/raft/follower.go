@@ -174,9 +174,7 @@ func (g *Group) handleAppend(message *Message) {
 		g.holdEntries(lastIndex)
 		return
 	}
-	if g.hasHeldEntries() {
-		g.saveEntries(false)
-	}
+	g.saveRemainingEntries()
 	g.acknowledge(lastIndex)
 }
 
@@ -212,5 +210,5 @@ func (g *Group) storeCheckpoint(checkpoint *Checkpoint) (isWellFormed bool) {
 func (g *Group) acknowledge(index uint64) {
 	f := &g.follower
 	f.verifiedIndex = max(f.verifiedIndex, index)
-	g.sendDurably(f.leaderNode, Message{Kind: MessageAppendReply, To: f.leaderID, Index: min(f.verifiedIndex, g.savedIndex), Status: g.status})
+	g.sendDurably(f.leaderNode, Message{Kind: MessageAppendReply, To: f.leaderID, Index: min(f.verifiedIndex, g.getAcknowledgeableIndex()), Status: g.status})
 }

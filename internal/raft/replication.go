@@ -258,12 +258,17 @@ func (g *Group) handleFollowerReply(message *Message) {
 }
 
 func (g *Group) handleRejection(f *follower, message *Message) {
-	isStale := f.isReplicating && (message.Index < f.checkpointIndex || message.Index <= f.matchIndex && !message.IsMissing) ||
+	// A crash takes a follower back to its last saved entry, which a bypass of its WAL leaves below matchIndex.
+	hasLostMatch := message.Index == f.matchIndex && f.matchIndex > f.heldIndex
+	isStale := f.isReplicating && (message.Index < f.checkpointIndex || message.Index <= f.matchIndex && !message.IsMissing && !hasLostMatch) ||
 		!f.isReplicating && message.Index != f.nextIndex-1
 	if isStale || !f.isAlive() {
 		return
 	}
 	f.lastHeard = g.host.Now()
+	if hasLostMatch {
+		f.matchIndex = min(f.matchIndex, message.Commit)
+	}
 	f.startProbing(min(message.Commit, message.Index-min(message.Index, 1)) + 1)
 	switch {
 	case message.IsMissing:

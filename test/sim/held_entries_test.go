@@ -7,8 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A bypassing replica saves and acknowledges its committed entries periodically. One of the delays puts that save between
-// the arrival of an entry that only this replica can commit, and the entry's own save.
+// A bypassing replica acknowledges its committed entries, but no entry that only it can commit before that is saved.
 func TestPeriodicSaveAcknowledgesNoHeldEntry(t *testing.T) {
 	t.Parallel()
 	for delay := time.Duration(0); delay < 250*time.Millisecond; delay += 25 * time.Millisecond {

@@ -29,9 +29,8 @@ func (c *Coordinator) GetRedundancy() load.Redundancy { return c.redundancy }
 
 // groupState is this package's state for one replica.
 type groupState struct {
-	skippedBytes int64 // as counted in the WAL's position
-	urgentUntil  time.Duration
-	engineView   backfillReplica
+	urgentUntil time.Duration
+	engineView  backfillReplica
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/iosched"
+	"pacelog/internal/version"
 )
 
 // Experiments.AlternateWALBypass bypasses for alternationPeriod at a time, until alternationLength after the start.
@@ -26,7 +27,7 @@ func (c *Coordinator) tickBypass() {
 	var totalRate, promptRate, blockedPressure float64
 	for _, g := range c.Groups.ListGroups() {
 		c.setWALBypass(g, (isForced || (isAllowed && c.canBypassWAL(g))) && c.Stores.HasOpenStore(g) &&
-			g.GetRole() != raft.Leader && c.Disk.GetStoreError() == nil)
+			g.GetRole() != raft.Leader && c.Disk.GetStoreError() == nil && allowsBypass(g))
 		if g.Config != nil && g.Config.Compact && g.HasGapBelow(g.GetState().CompactionPoint) {
 			blockedPressure = max(blockedPressure, c.Compactor.GetCompactionPressure(g))
 		}
@@ -50,6 +51,9 @@ func (c *Coordinator) tickBypass() {
 	c.Scheduler.SetPressure(iosched.BackfillWrite, blockedPressure)
 }
 
+// allowsBypass reports that every possible leader of the group accepts a follower's loss of acknowledged, committed entries.
+func allowsBypass(g *group.Group) bool { return g.GetState().GetClusterVersion() >= version.Cluster5 }
+
 // canBypassWAL never takes a replica out of step, because others may count on it. A voter goes on after its
 // own gap is filled, while a learner must become complete to be promoted.
 func (c *Coordinator) canBypassWAL(g *group.Group) bool {
@@ -58,7 +62,6 @@ func (c *Coordinator) canBypassWAL(g *group.Group) bool {
 }
 
 func (c *Coordinator) setWALBypass(g *group.Group, isEnabled bool) {
-	state := getState(g)
 	isChanged := isEnabled != g.IsBypassingWAL()
 	if isChanged {
 		g.SetWALBypass(isEnabled)
@@ -66,9 +69,6 @@ func (c *Coordinator) setWALBypass(g *group.Group, isEnabled bool) {
 	if !isEnabled && g.HasSkippedBatches() && (isChanged || len(g.GetGaps()) == 0) {
 		c.Flusher.SyncEverything(g)
 	}
-	skippedBytes := g.GetSkippedBytes()
-	c.WAL.AddSkippedBytes(skippedBytes - state.skippedBytes)
-	state.skippedBytes = skippedBytes
 }
 
 // IsPartOfEveryQuorum reports that the replica leads, or that too few others are in step.

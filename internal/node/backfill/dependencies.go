@@ -16,7 +16,6 @@ import (
 type Dependencies struct {
 	CatchUp   CatchUp
 	Scheduler Scheduler
-	WAL       WAL
 	Disk      Disk
 	Peers     Peers
 	Groups    Groups
@@ -40,11 +39,6 @@ type CatchUp interface {
 // Scheduler is implemented by iosched.Scheduler.
 type Scheduler interface {
 	SetPressure(class iosched.Class, pressure float64)
-}
-
-// WAL is implemented by walwriter.Writer.
-type WAL interface {
-	AddSkippedBytes(byteCount int64)
 }
 
 // Disk is implemented by diskspace.Monitor.

@@ -79,10 +79,6 @@ func (w *Writer) AddBaseBytes(byteCount int64) { w.baseBytes += byteCount }
 // such base would make the next one due.
 func (w *Writer) AddStalledBytes(byteCount int64) { w.stalledBytes += byteCount }
 
-// AddSkippedBytes counts entries that bypassed the log as written, which bounds their memory and schedules their
-// syncs in the same way.
-func (w *Writer) AddSkippedBytes(byteCount int64) { w.position += byteCount }
-
 // GetSteadyRate returns the bytes per second over about two seconds.
 func (w *Writer) GetSteadyRate() float64 { return w.byteRate.PerSecond }
 

@@ -40,7 +40,7 @@ type Writer struct {
 	writeError         error         // of the last attempt
 
 	syncedSequence uint64
-	position       int64 // bytes of payloads before compressPayload, including those replayed and those that bypassed the log
+	position       int64 // bytes of payloads before compressPayload, including those replayed
 	freeBytes      int64 // left in the files that the log has
 	nodePin        Pin
 	oldestPin      Pin
