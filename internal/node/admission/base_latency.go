@@ -46,9 +46,9 @@ func (b *baseLatency) allowsAppend(now time.Duration, inflightBytes, size, maxBy
 }
 
 // recordCommit ignores up to tolerance of a rise, because background I/O takes the disk that a probe leaves idle.
-func (b *baseLatency) recordCommit(now, latency, tolerance time.Duration) {
+func (b *baseLatency) recordCommit(now, latency, unqueuedLatency, tolerance time.Duration) {
 	b.needsSample = b.needsSample && now-latency < b.probeStart
-	sample := max(min(latency, b.getValue()), latency-tolerance)
+	sample := max(min(unqueuedLatency, b.getValue()), unqueuedLatency-tolerance)
 	switch {
 	case b.latest == 0:
 		for index := range b.lowest {

@@ -32,6 +32,7 @@ type Queue interface {
 type WAL interface {
 	CanSaveEntries() bool
 	IsRetaining() bool
+	GetQueuedBytes() int
 }
 
 // Disk is implemented by diskspace.Monitor.

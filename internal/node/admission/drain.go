@@ -8,6 +8,7 @@ const sampleInterval = 100 * time.Millisecond
 // drainSample describes the commits of at least one sampleInterval.
 type drainSample struct {
 	bytes          int
+	duration       time.Duration
 	bytesPerSecond float64
 	// promptBytes is the part of admittedBytes whose senders had no backlog.
 	admittedBytes, promptBytes, largestBytes int
@@ -22,6 +23,7 @@ type drainMeter struct {
 	recent    [4]drainSample // newest first
 	current   drainSample
 	startTime time.Duration
+	rate      float64
 }
 
 // finishSampleIfDue precedes recordCommit, and reports whether there is a new sample. Since only a commit ends one, a
@@ -30,9 +32,10 @@ func (m *drainMeter) finishSampleIfDue(now time.Duration) bool {
 	if now-m.startTime < sampleInterval {
 		return false
 	}
-	m.current.bytesPerSecond = float64(m.current.bytes) / (now - m.startTime).Seconds()
+	m.current.duration = now - m.startTime
+	m.current.bytesPerSecond = float64(m.current.bytes) / m.current.duration.Seconds()
 	m.recent = [...]drainSample{m.current, m.recent[0], m.recent[1], m.recent[2]}
-	m.current, m.startTime = drainSample{}, now
+	m.current, m.startTime, m.rate = drainSample{}, now, m.computeRate()
 	return true
 }
 
@@ -95,19 +98,30 @@ func (m *drainMeter) recordStall(duration time.Duration) {
 }
 
 // getRate returns the mean of the recent bytes per second, weighted by themselves so that idle samples do not count.
-func (m *drainMeter) getRate() float64 {
-	var sum, squareSum float64
+func (m *drainMeter) getRate() float64 { return m.rate }
+
+// computeRate implements getRate. Commits that take about as long as a sample come in bursts, whose rate is no capacity.
+// Their samples are therefore weighted by duration, or the window and its bursts would enlarge each other.
+func (m *drainMeter) computeRate() float64 {
+	var sum, squareSum, bytes float64
+	var duration time.Duration
+	isBursty := true
 	for index := range m.recent {
-		rate := m.recent[index].bytesPerSecond
-		sum += rate
-		squareSum += float64(rate * rate) // the conversion forbids a fused operation
+		sample := &m.recent[index]
+		sum += sample.bytesPerSecond
+		squareSum += float64(sample.bytesPerSecond * sample.bytesPerSecond) // the conversion forbids a fused operation
+		bytes, duration = bytes+float64(sample.bytes), duration+sample.duration
+		isBursty = isBursty && sample.lowestLatency > sampleInterval/2
+	}
+	if isBursty {
+		return bytes / duration.Seconds()
 	}
 	return squareSum / max(sum, 1)
 }
 
 // getStartupBytes lets the window of a load that outgrows the recent samples grow by half with each round trip.
 func (m *drainMeter) getStartupBytes() int {
-	return max(0, m.current.bytes/2-int(m.getPeakRate()*sampleInterval.Seconds()))
+	return max(0, m.current.bytes/2-int(m.getPeakRate()*max(sampleInterval, m.current.lowestLatency).Seconds()))
 }
 
 func (m *drainMeter) getPeakRate() float64 {

@@ -19,7 +19,9 @@ type latencyStep struct {
 	fullTime, riseDeadline time.Duration
 }
 
-func (s *latencyStep) hasHadRoom(now time.Duration) bool { return now-s.fullTime > probePeriod }
+func (s *latencyStep) hasHadRoom(now time.Duration) bool {
+	return s.fullTime == 0 || now-s.fullTime > probePeriod
+}
 
 // recordFullWindow takes whether commits had paused before the window filled. A burst fills it without a pause.
 func (s *latencyStep) recordFullWindow(now time.Duration, haveCommitsPaused bool) {

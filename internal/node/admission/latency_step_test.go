@@ -1,13 +1,10 @@
 package admission
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"pacelog/internal/expectedtest"
 )
 
 func newSteadyLoad() *model {
@@ -19,13 +16,6 @@ func newSteadyLoad() *model {
 func (m *model) repeatStall(duration, interval time.Duration) {
 	m.stallEnd = m.Now() + duration
 	m.After(interval, func() { m.repeatStall(duration, interval) })
-}
-
-func checkNoWait(queueDelay time.Duration) error {
-	if queueDelay > 0 {
-		return fmt.Errorf("appends wait for %v", queueDelay)
-	}
-	return nil
 }
 
 func TestAppendsWaitNoLongerThanAnAddedLatency(t *testing.T) {
@@ -54,11 +44,8 @@ func TestLargeBatchesGetTheCapacityOfAFastDisk(t *testing.T) {
 	const capacity = 1000e6
 	m := newOpenLoop(capacity, 5000e6, 1_000_000)
 	m.RunFor(5 * time.Second)
-	var err error
-	if rate, _ := m.measure(10 * time.Second); rate <= 0.9*capacity {
-		err = fmt.Errorf("the rate is only %.0f%% of the capacity", 100*rate/capacity)
-	}
-	expectedtest.RequireFailure(t, err, "the rate is only")
+	rate, _ := m.measure(10 * time.Second)
+	require.Greater(t, rate, 0.9*capacity)
 }
 
 func TestLoadFromIdleIsNotThrottled(t *testing.T) {
@@ -66,5 +53,5 @@ func TestLoadFromIdleIsNotThrottled(t *testing.T) {
 	for _, size := range []int{recordBytes, 100_000, 1_000_000} {
 		queueDelay = max(queueDelay, newOpenLoop(1000e6, 300e6, size).measureQueueDelay(2*time.Second))
 	}
-	expectedtest.RequireFailure(t, checkNoWait(queueDelay), "appends wait")
+	require.Zero(t, queueDelay)
 }

@@ -26,6 +26,7 @@ func (c *Controller) UpdateLimits() {
 	c.window.budget = c.Load.Budget
 	c.window.baseBytes = min(baseWindowBytes, c.Limits.UncommittedBytes/8)
 	c.updateUsage()
+	c.window.device, c.window.roundTrip, c.window.walQueueBytes = c.Load.Device, c.Load.RoundTrip, c.WAL.GetQueuedBytes()
 	c.window.drain.recordLoopDelay(c.Load.LoopDelay)
 	c.window.pacer.adjustToBacklog(c.GetSharedBacklog())
 	c.window.base.startProbeIfDue(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0)

@@ -65,6 +65,7 @@ func newModel(h hardware, leaderCount, batchBytes int) *model {
 	for index := range leaderCount {
 		leader := &modelLeader{window: newWindow(), clockOffset: time.Duration(index) * time.Millisecond}
 		leader.budget = load.DivideTarget(50 * time.Millisecond)
+		leader.device.BytesPerSecond = h.bytesPerSecond
 		if h.hasOneCore {
 			leader.usage.idleCores = 0
 		}

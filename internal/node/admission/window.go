@@ -11,6 +11,10 @@ const (
 	// converge on equal rates. Without a backlog it is up to promptWindowFactor times as much.
 	baseWindowBytes    = 80 << 10
 	promptWindowFactor = 4
+	// syncWriteFactor times the duration of a sync, as further latency, makes the syncs a small part of a busy disk's time.
+	syncWriteFactor = 3
+	// maxIdleWindowBytes bounds what a fast disk lets a new load queue on a slow link.
+	maxIdleWindowBytes = 2 << 20
 	// overdueFactor times the latency target, beyond twice the base latency, is more than the window's queue explains.
 	overdueFactor = 4
 )
@@ -21,7 +25,11 @@ type window struct {
 	baseBytes     int // baseWindowBytes, unless memory is too small for that
 	inflightBytes int
 	usage         resourceUsage
+	device        load.Device
+	roundTrip     time.Duration
+	walQueueBytes int           // of all leaders
 	progressTime  time.Duration // of the latest commit, or admission into an empty window
+	emptyTime     time.Duration // of the latest admission into an empty window
 	// committedAdmissionTime is the latest admission of any committed append.
 	committedAdmissionTime time.Duration
 	drain                  drainMeter
@@ -49,7 +57,7 @@ func (w *window) getBaseLatency() time.Duration { return max(w.base.getValue(), 
 // to be busy. A long link only needs room to speed up.
 func (w *window) getPipelineLatency() time.Duration {
 	base := w.getBaseLatency()
-	return base*3/2 + min(base, w.budget.Stall)
+	return base*3/2 + min(base+syncWriteFactor*w.device.SyncTime, w.budget.Stall)
 }
 
 func (w *window) getFixedBytes() int {
@@ -80,14 +88,31 @@ func (w *window) getPauseLimit(now time.Duration) int {
 	return w.getFixedBytes() + int(w.drain.getRate()*pause.Seconds())
 }
 
+// getIdleLimit lets a new load start at the disk's rate, before any commit has shown the node's.
+func (w *window) getIdleLimit(now time.Duration) int {
+	if !w.step.hasHadRoom(now) {
+		return 0
+	}
+	return min(int(w.device.BytesPerSecond*w.budget.Commit.Seconds()), maxIdleWindowBytes)
+}
+
+// getSplitDelay holds back the second half of a backlog that refills an empty window. As one write, the window would
+// commit at once and be empty again, and the disk would idle for each round trip.
+func (w *window) getSplitDelay(now time.Duration) time.Duration {
+	if w.step.hasHadRoom(now) || 2*w.inflightBytes < w.getLimit() {
+		return 0
+	}
+	return max(0, w.emptyTime+min(w.getBaseLatency(), w.budget.Commit)/2-now)
+}
+
 // requestRoom implements Controller.RequestRoom.
 func (w *window) requestRoom(now time.Duration, size int) (hasRoom bool, retryDelay time.Duration) {
 	w.pacer.refillTokens(now, size)
-	if w.inflightBytes >= max(w.getLimit(), w.getPauseLimit(now)) || !w.base.allowsAppend(now, w.inflightBytes, size, w.baseBytes/4) {
+	if w.inflightBytes >= max(w.getLimit(), w.getPauseLimit(now), w.getIdleLimit(now)) || !w.base.allowsAppend(now, w.inflightBytes, size, w.baseBytes/4) {
 		w.step.recordFullWindow(now, now-w.progressTime >= w.budget.Commit)
 		return false, max(0, w.base.probeEnd-now)
 	}
-	if retryDelay = w.pacer.getDelay(size); retryDelay > 0 {
+	if retryDelay = max(w.pacer.getDelay(size), w.getSplitDelay(now)); retryDelay > 0 {
 		w.step.recordFullWindow(now, false)
 	}
 	return retryDelay == 0, retryDelay
@@ -112,7 +137,7 @@ func (w *window) isOverdue(now, groupProgressTime time.Duration) bool {
 // addBytes takes a negative size for bytes that leave the window.
 func (w *window) addBytes(now time.Duration, size int) {
 	if w.inflightBytes == 0 {
-		w.progressTime = now
+		w.progressTime, w.emptyTime = now, now
 	}
 	w.inflightBytes += size
 }
@@ -120,6 +145,13 @@ func (w *window) addBytes(now time.Duration, size int) {
 // isSuddenRise reports a higher latency that no higher load explains.
 func (w *window) isSuddenRise(now, latency time.Duration) bool {
 	return latency > max(w.base.latest+w.budget.Target/2, w.base.getValue()+w.budget.Target) && w.drain.isLoadSteady(now)
+}
+
+// removeWALQueue returns latency without the time that the disk needs for the queue of the WAL. Other leaders can keep
+// that queue up during a probe, and a window that was sized by it would lengthen it.
+func (w *window) removeWALQueue(latency time.Duration) time.Duration {
+	queueTime := w.device.GetTime(float64(w.walQueueBytes), 0, 0)
+	return max(latency-queueTime, min(latency, w.roundTrip+w.device.SyncTime))
 }
 
 func (w *window) recordCommit(now time.Duration, size int, latency time.Duration) {
@@ -131,6 +163,6 @@ func (w *window) recordCommit(now time.Duration, size int, latency time.Duration
 		w.pacer.adjustToStalls(&w.drain, allowedStall, w.budget.Target, w.getFixedBytes())
 	}
 	w.drain.recordCommit(size, latency)
-	w.base.recordCommit(now, latency, w.budget.Disk)
+	w.base.recordCommit(now, latency, w.removeWALQueue(latency), w.budget.Disk)
 	w.committedAdmissionTime = max(w.committedAdmissionTime, now-latency)
 }
