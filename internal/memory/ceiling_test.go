@@ -12,7 +12,7 @@ import (
 func TestCeilingHoldsAPeak(t *testing.T) {
 	c, start := &ceiling{budgets: NewClientBudgets(512 << 20)}, time.Now()
 	for _, step := range []struct{ second, headroomMiB, appendMiB, responseMiB int }{
-		{0, 200, 96, 64}, {1, 60, 60, 30}, {2, -50, 48, 16}, {3, 200, 48, 16}, {8, 200, 96, 64},
+		{0, 200, 72, 64}, {1, 60, 60, 30}, {2, -50, 36, 16}, {3, 200, 36, 16}, {8, 200, 72, 64},
 	} {
 		c.applyHeadroom(step.headroomMiB<<20, start.Add(time.Duration(step.second)*time.Second))
 		require.Equal(t, step.appendMiB<<20, c.budgets.Appends.GetUsage().FreeLargeBytes, "%+v", step)

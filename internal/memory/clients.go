@@ -24,7 +24,7 @@ func NewClientBudgets(memoryLimitBytes int64) *ClientBudgets {
 	const slowUpload, slowDownload = 500 * time.Millisecond, 2 * time.Second
 	total := int(memoryLimitBytes)
 	return &ClientBudgets{
-		Appends:        NewBudget(Limits{SmallPoolBytes: total / 8, LargePoolBytes: total / 16 * 3, SlowDuration: slowUpload, IdlePercent: 50}),
+		Appends:        NewBudget(Limits{SmallPoolBytes: total / 32 * 3, LargePoolBytes: total / 64 * 9, SlowDuration: slowUpload, IdlePercent: 50}),
 		Requests:       NewBudget(Limits{SmallPoolBytes: total / 32, LargePoolBytes: total / 16, SlowDuration: slowUpload}),
 		Responses:      NewBudget(Limits{SmallPoolBytes: total / 32 * 5, LargePoolBytes: total / 8, SlowDuration: slowDownload, IdlePercent: 80}),
 		ForwardedReads: NewBudget(Limits{SmallPoolBytes: total / 64, LargePoolBytes: total / 16}),

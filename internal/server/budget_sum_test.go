@@ -1,10 +1,10 @@
 package server
 
 import (
-	"fmt"
 	"testing"
 
-	"pacelog/internal/expectedtest"
+	"github.com/stretchr/testify/require"
+
 	"pacelog/internal/memory"
 	"pacelog/internal/node/process"
 )
@@ -20,9 +20,5 @@ func TestBudgetsOfAnAppendBurstFitTheRuntimeLimit(t *testing.T) {
 		}
 		totalBytes += memory.SmallBytes
 	}
-	var err error
-	if limitBytes := memoryLimitBytes / 100 * runtimeLimitPercent; totalBytes > limitBytes {
-		err = fmt.Errorf("budgets of %d MiB exceed the soft limit of %d MiB", totalBytes>>20, limitBytes>>20)
-	}
-	expectedtest.RequireFailure(t, err, "exceed the soft limit")
+	require.LessOrEqual(t, totalBytes, memoryLimitBytes/100*runtimeLimitPercent)
 }

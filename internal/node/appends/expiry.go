@@ -61,14 +61,14 @@ type retrySchedule struct {
 // addRetry returns how long the client of request should pause. drainRate is in bytes per second. queueDelay, the age of
 // the overload, limits the pause, so that a short stall is not taken for a low capacity.
 func (s *retrySchedule) addRetry(request *Request, now time.Duration, drainRate float64, queueDelay time.Duration) time.Duration {
+	stream := request.Stream
+	if stream == nil {
+		return 0 // only a connection can be paused
+	}
 	maxDelay := min(queueDelay/2, maxRetryDelay)
 	delay := min(max(s.endTime-now, 0), maxDelay)
 	serviceSeconds := min(float64(request.getCost())/max(drainRate, 1), maxDelay.Seconds())
 	s.endTime = now + delay + time.Duration(serviceSeconds*float64(time.Second))
-	stream := request.Stream
-	if stream == nil {
-		return delay
-	}
 	// All appends that were in flight share one pause, or a connection would wait for its own bytes.
 	if request.arrivalTime > stream.pauseStart {
 		stream.pauseStart, stream.pauseEnd = now, now+delay
