@@ -64,13 +64,15 @@ type cluster struct {
 	faults  faultState
 	clocks  clockHistory
 
-	models          map[ids.Group]*groupModel
-	placements      map[ids.Group][][]ids.Node // the catalog's voters, from the last completed change on
-	catalog         *controller.Catalog        // as committed
-	appends         []*appendModel             // indexed by the timestamp of the batch
-	kafkaClient     *kafkaClient               // nil in a scripted scenario
-	producers       []*producer
-	configHistories map[string]*configHistory // by topic
+	models             map[ids.Group]*groupModel
+	placements         map[ids.Group][][]ids.Node // the catalog's voters, from the last completed change on
+	catalog            *controller.Catalog        // as committed
+	appends            []*appendModel             // indexed by the timestamp of the batch
+	kafkaClient        *kafkaClient               // nil in a scripted scenario
+	producers          []*producer
+	transactionClients []*transactionClient
+	transactionCount   int
+	configHistories    map[string]*configHistory // by topic
 	// isLoadStopped ends the workload; producers only finish their retries.
 	isLoadStopped bool
 	overloadEnd   time.Duration

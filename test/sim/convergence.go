@@ -38,7 +38,7 @@ func (c *cluster) checkAvailability() {
 	}
 	deadline := c.getTime() + timeout
 	for _, id := range c.catalog.GetGroupIDs() {
-		if id == ids.MetadataGroup {
+		if id == ids.MetadataGroup || c.isCoordinatorGroup(id) {
 			continue
 		}
 		records := c.drawRecords()
@@ -99,6 +99,9 @@ func (c *cluster) findUnfinishedWork() string {
 		}
 	}
 	if problem := c.kafkaClient.findUnfinishedWork(); problem != "" {
+		return problem
+	}
+	if problem := c.findUnfinishedTransaction(); problem != "" {
 		return problem
 	}
 	for _, p := range c.producers {
@@ -222,6 +225,9 @@ func (c *cluster) compareContent() string {
 				return fmt.Sprintf("group %d %s", id, problem)
 			}
 			offsets, err := c.readOffsets(c.getServer(member.Node), m)
+			if err == nil && len(c.transactionClients) > 0 {
+				err = c.readCommittedRecords(c.getServer(member.Node), m)
+			}
 			if err != nil || m.commitIndex != commitIndex {
 				return fmt.Sprintf("group %d changes, or is not readable on node %d: %v", id, member.Node, err)
 			}
@@ -250,12 +256,25 @@ func (c *cluster) readOffsets(s *server, m *groupModel) (offsets []int64, err er
 	return offsets, nil
 }
 
+// readCommittedRecords runs checked reads of a replica's stable log.
+func (c *cluster) readCommittedRecords(s *server, m *groupModel) error {
+	for offset := m.retention.LogStart; offset < m.getStableEnd(); {
+		part := c.awaitRead(s, m.id, offset, &node.ReadRequest{Consistency: node.Local, MaxBytes: 16 << 10, IsCommittedOnly: true})
+		if part.Err != nil || part.NextOffset == offset {
+			return fmt.Errorf("no committed record at offset %d, with position %+v and error %v", offset, part.Position, part.Err) //nolint:errorlint // may be nil
+		}
+		offset = part.NextOffset
+	}
+	return nil
+}
+
 // readGroup runs one checked read to its end.
 func (c *cluster) readGroup(s *server, group ids.Group, offset int64, consistency node.Consistency) *node.GroupRead {
-	const maxBytes = 1 << 20
-	request := &node.ReadRequest{Consistency: consistency, MaxBytes: maxBytes, Groups: []node.GroupRead{
-		{Group: group, Offset: offset, MaxBytes: maxBytes, Term: node.NoTerm, Err: node.ErrUnavailable},
-	}}
+	return c.awaitRead(s, group, offset, &node.ReadRequest{Consistency: consistency, MaxBytes: 1 << 20})
+}
+
+func (c *cluster) awaitRead(s *server, group ids.Group, offset int64, request *node.ReadRequest) *node.GroupRead {
+	request.Groups = []node.GroupRead{{Group: group, Offset: offset, MaxBytes: request.MaxBytes, Term: node.NoTerm, Err: node.ErrUnavailable}}
 	if p, isDone := s.process, false; p != nil {
 		c.startRead(p, request, func() { isDone = true })
 		c.waitUntil("a read", time.Minute, func() bool { return isDone || p.isEnded })

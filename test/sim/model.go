@@ -36,8 +36,11 @@ type groupModel struct {
 	// visibleOffset is the highest log end that a client has learned from a leader.
 	visibleOffset int64
 	// maxLogStart is the highest log start that the topic's configuration or an operator allows.
-	maxLogStart int64
-	lastOffsets map[string]int64 // by key
+	maxLogStart      int64
+	lastOffsets      map[string]int64 // by key, of the records below keyedEnd
+	keyedEnd         int64
+	stableEnds       map[int64]int64        // by next offset
+	openTransactions []openTransactionModel // by first offset
 	// addedGroupCount is how many groups the named producers believe that the topic has gained.
 	addedGroupCount int
 }
@@ -46,7 +49,8 @@ type recordModel struct {
 	key, value []byte
 	timestamp  int64
 	// supersededAt is the offset of the next record with the same key, or 0.
-	supersededAt int64
+	supersededAt        int64
+	isMarker, isAborted bool
 }
 
 // commitModel is the replicated state at one index.
@@ -67,7 +71,7 @@ func (c *cluster) getModel(id ids.Group) *groupModel {
 	if c.models[id] == nil {
 		c.models[id] = &groupModel{
 			id: id, digests: map[int64]uint64{0: 0}, commits: map[uint64]commitModel{0: {}}, elections: map[uint64]electionModel{},
-			lastOffsets: map[string]int64{},
+			lastOffsets: map[string]int64{}, stableEnds: map[int64]int64{},
 		}
 	}
 	return c.models[id]
@@ -162,6 +166,7 @@ func (c *cluster) checkCommit(m *groupModel, r *replica.Replica) {
 	if digest, isBoundary := m.digests[state.NextOffset]; !isBoundary || digest != state.Digest {
 		c.fail(checkAgreement, "node %d has committed other records of group %d below offset %d than the first replica did", self, m.id, state.NextOffset)
 	}
+	c.checkStableEnd(m, r)
 	actual := commitModel{r.GetTermAt(index), state.NextOffset, state.Retention, r.GetCommittedMembership().Index, r.GetProducerCount()}
 	if expected, isKnown := m.commits[index]; !isKnown {
 		m.commits[index] = actual
@@ -210,16 +215,16 @@ func (c *cluster) recordBatch(m *groupModel, data batch.Batch) {
 			record.Key, record.Value = slices.Clone(record.Key), slices.Clone(record.Value)
 		}
 		records = append(records, *record)
-		if previous, isKnown := m.lastOffsets[string(record.Key)]; isKnown {
-			m.records[previous].supersededAt = record.Offset
-		}
-		m.lastOffsets[string(record.Key)] = record.Offset
 		m.records = append(m.records, recordModel{key: record.Key, value: record.Value, timestamp: record.Timestamp})
 	})
 	m.batches, m.digest = append(m.batches, data), data.ExtendDigest(m.digest)
 	m.digests[data.GetNextOffset()] = m.digest
-	if m.id != ids.MetadataGroup {
+	if data.IsTransactional() {
+		c.recordTransactionalBatch(m, data)
+	} else if m.id != ids.MetadataGroup && !c.isCoordinatorGroup(m.id) {
 		c.recordCommittedAppend(m, data)
+	}
+	if m.advanceKeys(); m.id != ids.MetadataGroup {
 		return
 	}
 	var err error

@@ -63,7 +63,7 @@ func (c *cluster) executeCommand(command controller.Command) {
 func (c *cluster) continueSetup() {
 	if p := c.drawProcess(); p != nil && len(c.catalog.Nodes) == 0 {
 		p.node.InitCluster(time.Second, p.trackOperation("cluster init"))
-	} else if len(c.catalog.Topics) < c.profile.topicCount {
+	} else if len(c.listTopicNames()) < c.profile.topicCount {
 		c.createRandomTopic()
 	}
 }
@@ -92,21 +92,27 @@ func (c *cluster) drawReplicaCount() int {
 }
 
 func (c *cluster) createRandomTopic() {
-	if len(c.catalog.Topics) < maxTopicCount {
+	if len(c.listTopicNames()) < maxTopicCount {
 		c.executeCommand(c.drawTopicCommand())
 	}
 }
 
 // drawTopicName returns "" if there is no topic.
 func (c *cluster) drawTopicName() string {
-	if len(c.catalog.Topics) == 0 {
+	names := c.listTopicNames()
+	if len(names) == 0 {
 		return ""
 	}
-	return drawElement(c.random, slices.Sorted(maps.Keys(c.catalog.Topics))...)
+	return drawElement(c.random, names...)
+}
+
+// listTopicNames returns the topics that clients write.
+func (c *cluster) listTopicNames() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.catalog.Topics)), controller.IsInternalTopic)
 }
 
 func (c *cluster) deleteTopic() {
-	if len(c.catalog.Topics) > 1 {
+	if len(c.listTopicNames()) > 1 {
 		c.executeCommand(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: c.drawTopicName()}})
 	}
 }
@@ -115,12 +121,20 @@ func (c *cluster) changeReplicaCount() {
 	c.executeCommand(controller.Command{AlterTopic: &controller.AlterTopic{Name: c.drawTopicName(), ReplicaCount: c.drawReplicaCount()}})
 }
 
+// drawGroup omits the many groups of coordinators without a transactional ID.
+func (c *cluster) drawGroup(groups []ids.Group) ids.Group {
+	if c.catalog.Topics[controller.TransactionsTopic] != nil {
+		groups = slices.DeleteFunc(slices.Clone(groups), func(id ids.Group) bool { return c.isCoordinatorGroup(id) && c.getModel(id).getNextOffset() == 0 })
+	}
+	return drawElement(c.random, groups...)
+}
+
 // drawLeader returns a group, and its leader as some node knows it, or nil.
 func (c *cluster) drawLeader() (*groupModel, *process) {
 	if len(c.catalog.Groups) == 0 {
 		return nil, nil
 	}
-	id := drawElement(c.random, c.catalog.GetGroupIDs()...)
+	id := c.drawGroup(c.catalog.GetGroupIDs())
 	return c.getModel(id), c.findLeader(id)
 }
 
@@ -132,7 +146,7 @@ func (c *cluster) compactGroup() {
 
 func (c *cluster) deleteRecords() {
 	m, p := c.drawLeader()
-	if p == nil || m.id == ids.MetadataGroup {
+	if p == nil || m.id == ids.MetadataGroup || c.isCoordinatorGroup(m.id) {
 		return
 	}
 	offset := c.random.Int64N(m.getNextOffset() + 1)

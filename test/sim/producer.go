@@ -29,7 +29,8 @@ const (
 	namedProducer
 	plainProducer // not idempotent, so it never retries
 	producerKindCount
-	orderedKafkaProducer // belongs to a kafkaClient, which checks the order of its appends
+	orderedKafkaProducer  // belongs to a kafkaClient, which checks the order of its appends
+	transactionalProducer // belongs to a transactionClient
 )
 
 // appendModel is one batch, with all attempts to append it.
@@ -48,6 +49,7 @@ type appendModel struct {
 	createdTime        time.Duration
 	retryTime          time.Duration
 	response           *node.AppendResult // to a kafkaClient's current attempt
+	transaction        *transactionModel  // nil outside of one
 }
 
 type producer struct {

@@ -45,6 +45,9 @@ type profile struct {
 	// minSparseHeartbeatInterval covers the failure detection of clusters with more than 65 nodes.
 	minSparseHeartbeatInterval time.Duration
 	evictsProducers            bool
+	// transactionalIDCount is 0 in a run without transactions. transactionDelayRate of their requests arrive late.
+	transactionalIDCount int
+	transactionDelayRate float64
 	// forcesShards makes the nodes use their shards as under a heavy load.
 	forcesShards bool
 	// usesThreads runs shards on goroutines, for the race detector. The run is then not deterministic.
@@ -122,6 +125,7 @@ func drawProfile(random *rand.Rand) profile {
 	p.evictsProducers = random.IntN(3) == 0
 	p.alternatesDeferral = random.IntN(3) == 0
 	p.balancesEagerly = random.IntN(4) == 0
+	p.transactionalIDCount, p.transactionDelayRate = drawElement(random, 0, 0, 0, 0, 1, 3), drawElement(random, 0, 0.03, 0.15)
 	p.forcesShards = p.batchDelay > 0
 	// In a smaller cluster, nearly all nodes share a group.
 	if p.nodeCount >= 5 && p.topicCount == 1 {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"sort"
+	"time"
 
 	"pacelog/internal/batch"
 	"pacelog/internal/node"
@@ -37,7 +38,14 @@ func (c *cluster) checkEmptyAnswer(source *process, request *node.ReadRequest, s
 		c.counts["read of a compacted log end"]++
 		elapsed := c.getTime() - starts[i].time
 		isEarly := request.WaitAtCompactedEnd && elapsed < request.MaxWait/2 // the node's clock may be fast
-		if isEarly || part.NextOffset < part.Position.LogEnd {
+		readEnd := part.Position.LogEnd
+		if request.IsCommittedOnly {
+			// A read passes over aborted batches for a limited time.
+			if readEnd = part.Position.StableEnd; elapsed > request.MaxWait/2+time.Second/2 {
+				continue
+			}
+		}
+		if isEarly || part.NextOffset < readEnd {
 			c.fail(checkReads, "node %d returns no batch for [%d, %d) of group %d after %v of %v, at position %+v",
 				source.config.ID, part.Offset, part.NextOffset, part.Group, elapsed, request.MaxWait, part.Position)
 		}

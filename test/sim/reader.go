@@ -17,7 +17,7 @@ func (c *cluster) startRandomRead() {
 	if len(groups) == 0 {
 		return
 	}
-	m := c.models[drawElement(c.random, groups...)]
+	m := c.models[c.drawGroup(groups)]
 	consistency := drawElement(c.random, node.Linearizable, node.Linearizable, node.LeaderOrFollower, node.Local)
 	target := c.drawProcess()
 	if consistency == node.Linearizable && c.drawChance(0.6) {
@@ -31,6 +31,7 @@ func (c *cluster) startRandomRead() {
 		return
 	}
 	request := &node.ReadRequest{Consistency: consistency, MaxBytes: drawElement(c.random, 1, 4<<10, 64<<10)}
+	request.IsCommittedOnly = c.profile.transactionalIDCount > 0 && c.drawChance(0.6)
 	if c.drawChance(0.3) {
 		request.MinBytes, request.MaxWait = drawElement(c.random, 1, 2000), c.drawDuration(time.Millisecond, time.Second)
 		request.WaitAtCompactedEnd = consistency != node.Local // as in a Kafka fetch
@@ -39,7 +40,7 @@ func (c *cluster) startRandomRead() {
 		start, end := m.retention.LogStart, m.getNextOffset()
 		offset := drawElement(c.random, start, end, m.visibleOffset, start+c.random.Int64N(end-start+1), start+c.random.Int64N(end-start+1))
 		request.Groups = append(request.Groups, node.GroupRead{Group: m.id, Offset: offset, MaxBytes: request.MaxBytes, Term: node.NoTerm})
-		m = c.models[drawElement(c.random, groups...)]
+		m = c.models[c.drawGroup(groups)]
 	}
 	c.startRead(target, request, func() {})
 }
@@ -96,7 +97,7 @@ func (c *cluster) startRead(target *process, request *node.ReadRequest, done fun
 		}
 		c.scheduler.After(c.profile.networkDelay, func() {
 			for i := range request.Groups {
-				c.checkReadPart(target, request.Consistency, &request.Groups[i], starts[i])
+				c.checkReadPart(target, request, &request.Groups[i], starts[i])
 			}
 			c.checkEmptyAnswer(target, request, starts)
 			done()
@@ -105,7 +106,7 @@ func (c *cluster) startRead(target *process, request *node.ReadRequest, done fun
 	target.node.Read(request)
 }
 
-func (c *cluster) checkReadPart(source *process, consistency node.Consistency, part *node.GroupRead, start readStart) {
+func (c *cluster) checkReadPart(source *process, request *node.ReadRequest, part *node.GroupRead, start readStart) {
 	m := c.getModel(part.Group)
 	if errors.Is(part.Err, node.ErrOffsetOutOfRange) && part.Offset >= m.retention.LogStart && part.Offset <= start.visibleOffset {
 		c.fail(checkReads, "node %d reports offset %d of group %d as out of range, with position %+v", source.config.ID, part.Offset, m.id, part.Position)
@@ -114,14 +115,18 @@ func (c *cluster) checkReadPart(source *process, consistency node.Consistency, p
 		c.counts["read refused"]++
 		return
 	}
-	c.checkPosition(source, m, consistency, part.Position, start)
+	c.checkPosition(source, m, request.Consistency, part.Position, start)
+	if request.IsCommittedOnly && part.NextOffset > max(part.Offset, min(part.Position.StableEnd, max(m.retention.LogStart, m.getStableEnd()))) {
+		c.fail(checkTransactions, "node %d reads committed records of group %d through offset %d at position %+v, but the stable end is %d",
+			source.config.ID, m.id, part.NextOffset, part.Position, m.getStableEnd())
+	}
 	if part.NextOffset > max(part.Offset, part.Position.LogEnd) {
 		c.fail(checkReads, "node %d read group %d through offset %d, beyond its position %+v", source.config.ID, m.id, part.NextOffset, part.Position)
 	}
 	expectedOffset := part.Offset
 	skipTo := func(offset int64) {
 		for ; expectedOffset < offset; expectedOffset++ {
-			if !m.isRemovable(expectedOffset, part.Position.LogEnd) {
+			if !m.isRemovable(expectedOffset, part.Position.LogEnd) && (!request.IsCommittedOnly || !m.records[expectedOffset].isAborted) {
 				c.fail(checkReads, "node %d omits offset %d of group %d from a read of [%d, %d) at position %+v",
 					source.config.ID, expectedOffset, m.id, part.Offset, part.NextOffset, part.Position)
 			}
@@ -130,6 +135,9 @@ func (c *cluster) checkReadPart(source *process, consistency node.Consistency, p
 	c.visitChunks(part, func(record *batch.Record) {
 		if record.Offset < expectedOffset || record.Offset >= part.NextOffset || !m.records[record.Offset].isEqual(record) {
 			c.fail(checkReads, "node %d returns a wrong or repeated record at offset %d of group %d", source.config.ID, record.Offset, m.id)
+		}
+		if request.IsCommittedOnly && m.records[record.Offset].isAborted {
+			c.fail(checkTransactions, "node %d returns the aborted record at offset %d of group %d", source.config.ID, record.Offset, m.id)
 		}
 		skipTo(record.Offset)
 		expectedOffset++
@@ -185,6 +193,7 @@ func (r *recordModel) isEqual(record *batch.Record) bool {
 // who sees the log below logEnd.
 func (m *groupModel) isRemovable(offset, logEnd int64) bool {
 	record := &m.records[offset]
-	return offset < m.retention.LogStart || record.value == nil && offset < m.retention.PurgePoint ||
+	return offset < m.retention.LogStart || (record.value == nil || record.isMarker) && offset < m.retention.PurgePoint ||
+		record.isAborted && offset < m.retention.CompactionPoint ||
 		record.supersededAt != 0 && record.supersededAt < min(m.retention.CompactionPoint, logEnd)
 }

@@ -93,7 +93,8 @@ func (c *cluster) recordAppendTime(m *groupModel, appendTime time.Duration) {
 		m.appendTimes[index] = appendTime
 	}
 	m.appendTimes = append(m.appendTimes, appendTime)
-	if clockError, isBounded := c.getClockError(); isBounded && m.id != ids.MetadataGroup {
+	isFromClient := m.id != ids.MetadataGroup && !c.isCoordinatorGroup(m.id) && !m.batches[len(m.batches)-1].IsControl()
+	if clockError, isBounded := c.getClockError(); isBounded && isFromClient {
 		if appended := c.appends[m.batches[len(m.batches)-1].GetMaxTimestamp()]; appendTime < appended.createdTime-clockError-c.clocks.maxFrameAge {
 			c.fail(checkRetention, "%v is dated %v, but was created at %v", appended, appendTime, appended.createdTime)
 		}

@@ -67,7 +67,7 @@ func (c *cluster) runRandomScenario() {
 	p := &c.profile
 	c.repeatAction(200*time.Millisecond, c.continueSetup)
 	if !p.hasFaultsDuringSetup {
-		c.waitUntil("the first topics", time.Minute, func() bool { return len(c.catalog.Topics) >= p.topicCount })
+		c.waitUntil("the first topics", time.Minute, func() bool { return len(c.listTopicNames()) >= p.topicCount })
 	}
 	for range p.producerCount {
 		c.startProducing()
@@ -76,6 +76,7 @@ func (c *cluster) runRandomScenario() {
 		c.startEvictions()
 	}
 	c.startKafkaClient()
+	c.startTransactions()
 	c.superviseServers()
 	c.scheduleUpgrade()
 	c.repeatAction(p.readInterval, c.startRandomRead)
