@@ -90,6 +90,11 @@ func (r *testReplica) FlushBatches() {
 	})
 }
 
+func (r *testReplica) SyncStore(done func(error)) {
+	var err error
+	r.node.loop.Go(func() { _, err = r.store.Sync() }, func() { done(err) })
+}
+
 func (r *testReplica) writeBatches(batches []segment.Batch) {
 	_, err := r.store.Write(segment.Options{}.EncodeBlocks(batches, false))
 	require.NoError(r.node.cluster.t, err)

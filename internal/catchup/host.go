@@ -36,6 +36,8 @@ type Replica interface {
 	IsUrgent() bool
 	// FlushBatches asks for the committed batches in memory to be written to the store soon.
 	FlushBatches()
+	// SyncStore makes durable what has been written to the store, and then calls done.
+	SyncStore(done func(error))
 }
 
 // Host is the node around the engine.

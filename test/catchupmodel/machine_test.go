@@ -102,6 +102,7 @@ func (m *machine) issueOperation(usage vfs.Usage) time.Duration {
 
 // timedLoop runs work at once, and then issues its operations to the disk one after another before it calls done.
 type timedLoop struct {
+	isSyncShared bool // the current sync joins the flush of another
 	*looptest.Loop
 	machine    *machine
 	isWorking  bool
@@ -137,7 +138,7 @@ func (l *timedLoop) issueOperations(operations []vfs.Usage, done func()) {
 }
 
 func (l *timedLoop) recordOperation(usage vfs.Usage) {
-	if l.isWorking {
+	if l.isWorking && !l.isSyncShared {
 		l.operations = append(l.operations, usage)
 	}
 }
@@ -158,6 +159,15 @@ func (f timedFS) Open(path string, mode vfs.Mode) (vfs.File, error) {
 func (f timedFS) SyncDirectory(directory string) error {
 	f.loop.recordOperation(vfs.Usage{SyncCount: 1})
 	return f.FS.SyncDirectory(directory)
+}
+
+// RunSyncs charges the first sync, and one more for all that arrive while it runs.
+func (f timedFS) RunSyncs(syncs []func()) {
+	for index, run := range syncs {
+		f.loop.isSyncShared = index >= 2
+		run()
+	}
+	f.loop.isSyncShared = false
 }
 
 type timedFile struct {

@@ -81,6 +81,7 @@ type Flusher interface {
 	RequestFlush(g *group.Group)
 	StartRequestedFlushes()
 	SyncEverything(g *group.Group)
+	SyncStore(g *group.Group, done func(error))
 }
 
 // Compactor is implemented by compactor.Runner.

@@ -66,6 +66,8 @@ func (b *backfillReplica) GetGaps() []segment.Range {
 
 func (b *backfillReplica) FlushBatches() { b.coordinator.Flusher.RequestFlush(b.Group) }
 
+func (b *backfillReplica) SyncStore(done func(error)) { b.coordinator.Flusher.SyncStore(b.Group, done) }
+
 func (b *backfillReplica) IsUrgent() bool {
 	return b.LedTerm != 0 || b.coordinator.Now() < getState(b.Group).urgentUntil
 }

@@ -33,6 +33,7 @@ type WAL interface {
 	GetOpenBytes() int
 	GetOpenSequence() uint64
 	GetRate() float64
+	GetSteadyRate() float64
 	GetSyncedSequence() uint64
 	IsRetaining() bool
 }
@@ -44,6 +45,9 @@ type Disk interface {
 
 // Stores is implemented by stores.Manager.
 type Stores interface {
+	AcquireStore(g *group.Group) *segment.Store
+	ReleaseStore(g *group.Group)
+	RefreshFromStore(g *group.Group)
 	HasOpenStore(g *group.Group) bool
 	NoteStoreError(g *group.Group, operation string, err error)
 	NewStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),

@@ -17,11 +17,14 @@ type Flusher struct {
 
 	waiting     []*group.Group
 	encodeCount int
-	syncCount   int
-	queuedBytes int // ready to be written, as of the last tick
-	unsynced    unsyncedMemory
-	cache       syncedCache
-	syncWaiting []*group.Group // for one of the maxSyncCount slots
+	syncCount   int // of replicas with needsSync
+	// writtenCount is those of them that only wait for their batch.
+	writtenCount int
+	batches      syncBatches
+	queuedBytes  int // ready to be written, as of the last tick
+	unsynced     unsyncedMemory
+	cache        syncedCache
+	syncWaiting  []*group.Group // for one of the maxSyncCount slots
 	// hasRetainedFiles means that the WAL retains its files, as of the last tick. Jobs read it off the loop.
 	hasRetainedFiles atomic.Bool
 	output           Output

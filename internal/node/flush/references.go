@@ -7,7 +7,6 @@ import (
 	"pacelog/internal/node/walwriter"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
-	"pacelog/internal/storage/vfs"
 )
 
 // referenceWriteFactor times FlushBytes is the raw size of one write of references, which take about 6 bytes a batch.
@@ -102,11 +101,9 @@ func (q *Flusher) GetFirstPendingFile(g *group.Group, limit int) int {
 	return limit
 }
 
-// runJob paces all work but that of a deferred flush. That takes a few pages, and a delay would only slow the appends.
-func (q *Flusher) runJob(
-	g *group.Group, isDeferred bool, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error), done func(error),
-) {
-	if job := q.Stores.NewStoreJob(g, iosched.Flush, estimatedBytes, run, done); isDeferred {
+// startJob paces all work but that of a deferred flush. That takes a few pages, and a delay would only slow the appends.
+func (q *Flusher) startJob(isDeferred bool, job iosched.Job) {
+	if isDeferred {
 		q.Scheduler.StartUnpacedJob(job)
 	} else {
 		q.Scheduler.SubmitJob(job)

@@ -3,12 +3,14 @@ package flush
 import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
-	"pacelog/internal/node/stores"
-	"pacelog/internal/storage/segment"
-	"pacelog/internal/storage/vfs"
 )
 
+// maxSyncCount bounds the replicas that write their batches for a sync at the same time.
 const maxSyncCount = 16
+
+func (q *Flusher) hasSyncSlot() bool {
+	return q.syncCount-q.writtenCount < q.scaleFlushSlots(maxSyncCount) && q.writtenCount < 2*maxBatchStoreCount
+}
 
 // admitBase keeps the bases of many replicas from forming one payload. The oldest pin that found no room goes
 // first afterwards: replicas with large uncommitted tails could otherwise fill every write, and the WAL would only
@@ -32,7 +34,7 @@ func (q *Flusher) SyncEverything(g *group.Group) {
 		!q.admitBase(g) {
 		return
 	}
-	if q.syncCount >= q.scaleFlushSlots(maxSyncCount) {
+	if !q.hasSyncSlot() {
 		f.isSyncQueued, q.syncWaiting = true, append(q.syncWaiting, g)
 		return
 	}
@@ -57,19 +59,24 @@ func (q *Flusher) SyncEverything(g *group.Group) {
 // durable without a sync of the flush, and a recovery from them needs their producers.
 func (q *Flusher) RequestNamedSnapshot(g *group.Group) { getState(g).isSnapshotDue = true }
 
-// StartSyncs gives the free slots to the replicas that have waited longest.
+// StartSyncs gives the free slots to the replicas that have waited longest, and starts a batch that is due.
 func (q *Flusher) StartSyncs() {
-	for q.syncCount < q.scaleFlushSlots(maxSyncCount) && len(q.syncWaiting) > 0 {
+	for q.hasSyncSlot() && len(q.syncWaiting) > 0 {
 		g := q.syncWaiting[0]
 		q.syncWaiting, getState(g).isSyncQueued = q.syncWaiting[1:], false
 		q.SyncEverything(g)
 	}
+	q.startSyncBatch()
 }
 
+// EndSync frees the replica's slot, unless its store is being synced. It also follows the closing of each replica.
 func (q *Flusher) EndSync(g *group.Group) {
 	if f := getState(g); f.needsSync && !f.isSyncing {
 		f.needsSync = false
 		q.syncCount--
+	}
+	if q.IsStopped() {
+		q.startSyncBatch() // no tick will, and the waiting syncs keep their stores open
 	}
 }
 
@@ -82,37 +89,20 @@ func (q *Flusher) syncIfWritten(g *group.Group) {
 		return
 	}
 	f.isSyncing = true
-	var snapshot []byte
-	var snapshotErr error
-	snapshotVersion := g.GetNamedSnapshotVersion()
-	if f.isSavingSnapshot = snapshotVersion != f.snapshotVersion; f.isSavingSnapshot {
-		snapshot = g.EncodeNamedSnapshot()
+	q.writtenCount++
+	q.SyncStore(g, func(err error) { q.finishSync(g, err) })
+}
+
+func (q *Flusher) finishSync(g *group.Group, err error) {
+	f := getState(g)
+	f.isSyncing = false
+	q.writtenCount--
+	q.EndSync(g)
+	if err != nil {
+		q.restartFlush(g, "sync", err)
+	} else if !g.IsClosed {
+		f.syncTime, f.syncedBytes = q.Now(), f.syncingBytes
+		g.TrimRecent(f.cachedOffset)
+		g.ActivateSyncBase()
 	}
-	q.runJob(g, q.isDeferred(g), q.Scheduler.GetSyncBytes()+len(snapshot), func(store *segment.Store) (usage vfs.Usage, err error) {
-		if snapshot != nil { // A full disk must release its WAL even if the snapshot does not fit.
-			usage, snapshotErr = stores.WriteNamedSnapshot(store.GetFS(), store.GetDirectory(), snapshot)
-		}
-		syncUsage, err := store.Sync()
-		usage.Add(syncUsage)
-		return usage, err
-	}, func(err error) {
-		f.isSyncing, f.isSavingSnapshot = false, false
-		if snapshotErr == nil {
-			f.snapshotVersion = snapshotVersion
-		} else if !vfs.IsOutOfSpace(snapshotErr) {
-			q.Logger.Warn("could not save the named producers; the next sync retries", "group", g.ID, "error", snapshotErr)
-		}
-		q.EndSync(g)
-		if err != nil {
-			q.restartFlush(g, "sync", err)
-		} else if !g.IsClosed {
-			f.syncTime, f.syncedBytes = q.Now(), f.syncingBytes
-			g.TrimRecent(f.cachedOffset)
-			g.ActivateSyncBase()
-		}
-		if snapshot != nil {
-			q.ScheduleFlush(g)
-		}
-		q.StartSyncs()
-	})
 }

@@ -62,6 +62,7 @@ type groupState struct {
 	// usesReferences describes the last write. baseSequence is the WAL write that a deferred sync waits for.
 	usesReferences bool
 	baseSequence   uint64
+	isInBatch      bool // a running batch of syncs has the store
 
 	// snapshotVersion is that of the saved producers. Writes wait during a sync with isSavingSnapshot, which would
 	// otherwise make later appends durable too.
@@ -253,7 +254,7 @@ func (q *Flusher) startNextWrite(g *group.Group) {
 		count, size = count+1, size+len(block.Encoded)
 	}
 	blocks, isSkippable, isSkipped := first.blocks[:count], first.isWorthDeferring(), false
-	q.runJob(g, first.hasReferences && q.isDeferred(g), size, func(store *segment.Store) (vfs.Usage, error) {
+	job := q.Stores.NewStoreJob(g, iosched.Flush, size, func(store *segment.Store) (vfs.Usage, error) {
 		if isSkipped = isSkippable && q.hasRetainedFiles.Load(); isSkipped {
 			return vfs.Usage{}, nil
 		}
@@ -273,6 +274,7 @@ func (q *Flusher) startNextWrite(g *group.Group) {
 		}
 		q.ScheduleFlush(g)
 	})
+	q.startJob(first.hasReferences && q.isDeferred(g), job)
 }
 
 // restartFlush writes everything that the store lacks again, after a delay. Memory and the WAL still hold it.

@@ -11,10 +11,9 @@ import (
 // namedSnapshotName is the file of a store's directory that holds replica.Replica.EncodeNamedSnapshot.
 const namedSnapshotName = "named-producers"
 
-// WriteNamedSnapshot blocks.
-func WriteNamedSnapshot(fileSystem vfs.FS, storeDirectory string, snapshot []byte) (vfs.Usage, error) {
-	usage := vfs.Usage{WrittenBytes: int64(vfs.AlignUp(len(snapshot))), SyncCount: 2}
-	return usage, vfs.WriteSmallFile(fileSystem, path.Join(storeDirectory, namedSnapshotName), snapshot)
+// GetNamedSnapshotFile returns what vfs.WriteSmallFiles must store for ReadNamedSnapshot.
+func GetNamedSnapshotFile(storeDirectory string, snapshot []byte) vfs.SmallFile {
+	return vfs.SmallFile{Path: path.Join(storeDirectory, namedSnapshotName), Content: snapshot}
 }
 
 // ReadNamedSnapshot returns nil if the file is lost, which must not prevent the recovery of the records. It blocks.

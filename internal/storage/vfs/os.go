@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -60,6 +61,16 @@ func (osFS) SyncDirectory(directory string) error {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+// RunSyncs relies on the kernel: concurrent syncs wait for the same commit of the file system's journal, and the block
+// layer merges their flushes. Unlike syncfs, that waits for no other program's page cache.
+func (osFS) RunSyncs(syncs []func()) {
+	var running sync.WaitGroup
+	for _, run := range syncs {
+		running.Go(run)
+	}
+	running.Wait()
 }
 
 func (osFS) GetSpace(path string) (freeBytes, totalBytes int64, err error) {

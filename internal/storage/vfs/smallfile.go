@@ -20,42 +20,66 @@ const (
 	smallFileMagic       = "PLSF"
 	smallFileVersion     = 1
 	smallFileHeaderBytes = 16
+	temporarySuffix      = ".tmp"
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
+// SmallFile is the arguments of one WriteSmallFile.
+type SmallFile struct {
+	Path    string
+	Content []byte
+}
+
 // WriteSmallFile replaces path atomically and durably with content, a format version and a checksum.
 // A crash can leave path + ".tmp", which the next call reuses.
 func WriteSmallFile(fs FS, path string, content []byte) error {
-	buffer := NewBuffer(smallFileHeaderBytes + len(content))
-	copy(buffer, smallFileMagic)
-	binary.LittleEndian.PutUint32(buffer[8:], smallFileVersion)
-	binary.LittleEndian.PutUint32(buffer[12:], uint32(len(content)))
-	copy(buffer[smallFileHeaderBytes:], content)
-	binary.LittleEndian.PutUint32(buffer[4:], crc32.Checksum(buffer[8:], castagnoliTable))
-
-	temporaryPath := path + ".tmp"
-	file, err := fs.Open(temporaryPath, Create)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(replaceContent(file, buffer), file.Close()); err != nil {
-		return err
-	}
-	if err := fs.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	return fs.SyncDirectory(filepath.Dir(path))
+	return WriteSmallFiles(fs, []SmallFile{{path, content}})[0]
 }
 
-func replaceContent(file File, buffer []byte) error {
-	if _, err := file.WriteAt(buffer, 0); err != nil {
-		return err
+// WriteSmallFiles is WriteSmallFile for each of files, at the cost of two syncs in all. They succeed or fail independently.
+func WriteSmallFiles(fs FS, files []SmallFile) []error {
+	errs := make([]error, len(files))
+	var fileSyncs, directorySyncs []func()
+	for index, small := range files {
+		var temporary File
+		if temporary, errs[index] = writeTemporaryFile(fs, small); errs[index] == nil {
+			fileSyncs = append(fileSyncs, func() { errs[index] = errors.Join(temporary.Sync(), temporary.Close()) })
+		}
 	}
-	if err := file.Truncate(int64(len(buffer))); err != nil {
-		return err
+	fs.RunSyncs(fileSyncs)
+	for index, small := range files {
+		if errs[index] == nil {
+			errs[index] = fs.Rename(small.Path+temporarySuffix, small.Path)
+		}
+		if errs[index] == nil {
+			directorySyncs = append(directorySyncs, func() { errs[index] = fs.SyncDirectory(filepath.Dir(small.Path)) })
+		}
 	}
-	return file.Sync()
+	fs.RunSyncs(directorySyncs)
+	return errs
+}
+
+// writeTemporaryFile returns the file open and unsynced.
+func writeTemporaryFile(fs FS, small SmallFile) (File, error) {
+	buffer := NewBuffer(smallFileHeaderBytes + len(small.Content))
+	copy(buffer, smallFileMagic)
+	binary.LittleEndian.PutUint32(buffer[8:], smallFileVersion)
+	binary.LittleEndian.PutUint32(buffer[12:], uint32(len(small.Content)))
+	copy(buffer[smallFileHeaderBytes:], small.Content)
+	binary.LittleEndian.PutUint32(buffer[4:], crc32.Checksum(buffer[8:], castagnoliTable))
+
+	file, err := fs.Open(small.Path+temporarySuffix, Create)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = file.WriteAt(buffer, 0); err == nil {
+		err = file.Truncate(int64(len(buffer)))
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // ReadSmallFile returns what WriteSmallFile stored, or fs.ErrNotExist, ErrDamaged or ErrNewerFormat.

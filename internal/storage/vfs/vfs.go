@@ -30,6 +30,9 @@ type FS interface {
 	MakeDirectory(path string) error         // no error if it exists
 	List(directory string) ([]string, error) // sorted names
 	SyncDirectory(directory string) error
+	// RunSyncs calls functions that each make one independent Sync or SyncDirectory, and returns when all have. It lets
+	// them share the device's flush, so that together they cost about one sync.
+	RunSyncs(syncs []func())
 	GetSpace(path string) (freeBytes, totalBytes int64, err error)
 	GetFileID(path string) (FileID, error)
 }

@@ -2,6 +2,7 @@ package throttle
 
 import (
 	"io/fs"
+	"sync"
 	"syscall"
 	"time"
 
@@ -20,6 +21,10 @@ type disk struct {
 	clock   *clock
 	// forwardsSyncs is set if host is a volatileFS, which needs to see the syncs.
 	forwardsSyncs bool
+
+	// The times of the latest flush that a sync has queued.
+	flushMutex           sync.Mutex
+	flushStart, flushEnd int64
 }
 
 // NewFS returns the disk of a machine, stored on host.
@@ -50,11 +55,13 @@ func (d *disk) serve(byteCount int, isSync bool, operation func()) {
 	if byteCount > 0 {
 		serviceTime += time.Duration(m.requestTime.Load())
 	}
+	var end int64
 	if isSync {
-		m.syncCount.Add(1)
 		serviceTime += time.Duration(m.syncLatency.Load())
+		end = d.reserveSync(serviceTime, byteCount == 0)
+	} else {
+		end = m.disk.reserve(getNow(), serviceTime)
 	}
-	end := m.disk.reserve(getNow(), serviceTime)
 	operation()
 	if excess := getNow() - end; serviceTime > 0 && excess > int64(hostTolerance) {
 		m.hostExcess.Add(excess)
@@ -62,6 +69,25 @@ func (d *disk) serve(byteCount int, isSync bool, operation func()) {
 	}
 	d.clock.sleepUntil(end)
 }
+
+// reserveSync returns when a sync completes. As in Linux's block layer, a flush without data joins one that is
+// queued and has not started.
+func (d *disk) reserveSync(serviceTime time.Duration, isFlushOnly bool) int64 {
+	d.flushMutex.Lock()
+	defer d.flushMutex.Unlock()
+	now := getNow()
+	if isFlushOnly && now < d.flushStart {
+		return d.flushEnd
+	}
+	d.machine.syncCount.Add(1)
+	end := d.machine.disk.reserve(now, serviceTime)
+	if isFlushOnly {
+		d.flushStart, d.flushEnd = end-int64(serviceTime), end
+	}
+	return end
+}
+
+func (d *disk) RunSyncs(syncs []func()) { d.host.RunSyncs(syncs) }
 
 func (d *disk) sync(path string, syncHost func() error) (err error) {
 	if err := d.checkFault("sync", path, false); err != nil {

@@ -197,6 +197,19 @@ func (m *FS) SyncDirectory(directory string) error {
 	return nil
 }
 
+// RunSyncs implements vfs.FS. It runs them in order, and counts them as one sync in the usage.
+func (m *FS) RunSyncs(syncs []func()) {
+	for index, run := range syncs {
+		countBefore := m.GetUsage().SyncCount
+		run()
+		m.mutex.Lock()
+		if index > 0 && m.usage.SyncCount > countBefore {
+			m.usage.SyncCount--
+		}
+		m.mutex.Unlock()
+	}
+}
+
 // GetSpace implements vfs.FS. A file occupies its size.
 func (m *FS) GetSpace(name string) (freeBytes, totalBytes int64, err error) {
 	m.mutex.Lock()
