@@ -32,7 +32,7 @@ type Entry struct {
 
 // Index is a value: no method modifies what a copy can see.
 type Index struct {
-	// Start is the offset below which no replica holds an aborted record. Transactions that end there are dropped.
+	// Start is above the marker of every transaction that has been dropped.
 	Start   int64
 	Entries []Entry // by LastOffset, and so by falling level
 }
@@ -42,13 +42,13 @@ func (x *Index) AddTransaction(producerID, firstOffset, markerOffset int64) {
 	x.Entries = append(x.Entries, Entry{FirstOffset: firstOffset, LastOffset: markerOffset, ProducerID: producerID})
 }
 
-// DropBelow raises Start.
+// DropBelow forgets the transactions that end below offset, where no replica may hold an aborted record.
 func (x *Index) DropBelow(offset int64) {
-	if len(x.Entries) > 0 && offset > max(x.Start, x.Entries[0].LastOffset) {
-		x.Entries = slices.Clone(x.Entries[findFirstEntry(x.Entries, offset):])
+	if count := findFirstEntry(x.Entries, offset); count > 0 {
+		x.Start, x.Entries = max(x.Start, x.Entries[count-1].LastOffset+1), slices.Clone(x.Entries[count:])
 	}
-	if len(x.Entries) > 0 || x.Start > 0 {
-		x.Start = max(x.Start, offset)
+	if len(x.Entries) > 0 && x.Entries[0].Level > 0 && x.Entries[0].FirstOffset < offset {
+		x.Start = max(x.Start, offset) // The page may refer to others, which may now be removed.
 	}
 }
 
@@ -155,7 +155,7 @@ func decodeEntries(r *wire.Reader) (entries []Entry) {
 func FindPage(data []byte, pageOffset int64) []byte {
 	for b := range batch.Split(data) {
 		if b.GetBaseOffset() == pageOffset && b.IsControl() {
-			return b.DecodeMarker().Payload
+			return b.DecodeMarker().Page
 		}
 	}
 	return nil

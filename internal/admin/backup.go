@@ -16,6 +16,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/node/snapshots"
+	"pacelog/internal/node/transactions"
 	"pacelog/internal/storage/producerstore"
 	"pacelog/internal/storage/segment"
 )
@@ -148,8 +149,14 @@ func (s *Service) takeSnapshot(request *http.Request, body *api.SnapshotRequest)
 	snapshot, err := awaitResult(request.Context(), func(done func(*node.Snapshot, error)) {
 		s.node.GetSnapshots().TakeSnapshot(ids.Group(id), body.Earlier, done)
 	})
-	if err == nil {
-		snapshot.Cluster = s.node.GetCluster()
+	if err != nil {
+		return nil, err
+	}
+	snapshot.Cluster = s.node.GetCluster()
+	if body.ListsTransactions {
+		snapshot.Transactions, err = awaitResult(request.Context(), func(done func([]transactions.Description, error)) {
+			s.node.GetTransactions().ListGroupTransactions(ids.Group(id), done)
+		})
 	}
 	return snapshot, err
 }

@@ -32,6 +32,8 @@ type BackupCatalog struct {
 // SnapshotRequest asks a group's leader for a snapshot.
 type SnapshotRequest struct {
 	Earlier replica.History `json:"earlier"` // of the snapshot whose records the caller has
+	// ListsTransactions asks the leader of a group of controller.TransactionsTopic for Snapshot.Transactions.
+	ListsTransactions bool `json:"lists_transactions,omitempty"`
 }
 
 // BlocksRequest asks the node that took a snapshot for its records.

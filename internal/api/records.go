@@ -61,6 +61,7 @@ type RecordPage struct {
 	NextOffset      int64    `json:"next_offset"`
 	LogStart        int64    `json:"log_start"`
 	LogEnd          int64    `json:"log_end"`
+	StableEnd       *int64   `json:"stable_end"` // nil from an older node
 	IsCompacted     bool     `json:"is_compacted"`
 	CompactionPoint int64    `json:"compaction_point"`
 }

@@ -38,6 +38,8 @@ type creation struct {
 	progress       Progress
 	previous, next *manifest
 	copiedBytes    atomic.Int64
+	// coordinatorGroups are those of controller.TransactionsTopic in the latest catalog.
+	coordinatorGroups []ids.Group
 }
 
 // Create updates the backup at path to the cluster's current state. The previous one stays valid until then.
@@ -74,10 +76,19 @@ func Create(ctx context.Context, cluster *Cluster, path string, options CreateOp
 	// The first listing has the groups that are adopted too late for the copy, the second those of a recovery meanwhile.
 	forgotten := forgottenGroups{groups: map[ids.Group]bool{}}
 	forgotten.collectGroups(ctx, cluster)
+	transactionsBefore, err := c.listTransactions(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if catalog, err = c.copyCluster(ctx, catalog); err != nil {
 		// Runs that keep failing must not fill the disk.
 		return nil, errors.Join(err, c.directory.deleteUnlistedFiles(c.previous, true))
 	}
+	transactionsAfter, err := c.listTransactions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.next.SplitTransactions = findSplitTransactions(transactionsBefore, transactionsAfter, c.next.StartTime)
 	if err := c.next.checkCoverage(&catalog.Export); err != nil {
 		return nil, fmt.Errorf("the new backup is incomplete, so the previous one stays: %w", err)
 	}
@@ -103,7 +114,10 @@ func (c *creation) fetchCatalog(ctx context.Context) (*api.BackupCatalog, error)
 		return nil, fmt.Errorf("the servers belong to two clusters, %016x and %016x", uint64(c.next.Cluster), uint64(catalog.Cluster))
 	}
 	// A coordinator's state would be from another time than the groups'. Without it, a restore aborts all open transactions.
-	catalog.Topics = slices.DeleteFunc(catalog.Topics, func(topic controller.Topic) bool { return topic.Name == controller.TransactionsTopic })
+	if index := slices.IndexFunc(catalog.Topics, func(topic controller.Topic) bool { return topic.Name == controller.TransactionsTopic }); index >= 0 {
+		c.coordinatorGroups = catalog.Topics[index].Groups
+		catalog.Topics = slices.Delete(catalog.Topics, index, index+1)
+	}
 	c.next.Cluster, c.next.ClusterVersion = catalog.Cluster, catalog.ClusterVersion
 	return catalog, nil
 }

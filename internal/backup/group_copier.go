@@ -147,11 +147,12 @@ func (g *groupCopier) copySnapshot(ctx context.Context) error {
 		if g.copy.getChunksEnd() >= g.copy.Offsets.End {
 			break
 		}
-		if err := g.copyChunk(ctx, leader, snapshot.Term); err != nil {
+		if err := g.copyChunk(ctx, leader, snapshot); err != nil {
 			return err
 		}
 	}
-	if slices.ContainsFunc(g.copy.Chunks, func(c chunk) bool { return c.CompactionPoint > g.copy.Offsets.End }) {
+	// A restore aborts the snapshot's open transactions, so their records may have replaced none.
+	if slices.ContainsFunc(g.copy.Chunks, func(c chunk) bool { return c.CompactionPoint > g.copy.Offsets.End-snapshot.UnstableOffsetCount }) {
 		return errOvertaken
 	}
 	g.copiedBytes.Add(int64(len(snapshot.State)))
@@ -178,7 +179,8 @@ func (g *groupCopy) adoptSnapshot(snapshot *node.Snapshot) {
 	g.lostSettings = snapshot.LostSettings
 	g.Chunks = slices.DeleteFunc(g.Chunks, func(c chunk) bool { return c.End <= g.Offsets.Start })
 	// A recovery can lower the log start.
-	if !snapshot.ContinuesEarlier || len(g.Chunks) > 0 && g.Chunks[0].Start > g.Offsets.Start {
+	if !snapshot.ContinuesEarlier || len(g.Chunks) > 0 && g.Chunks[0].Start > g.Offsets.Start ||
+		slices.ContainsFunc(g.Chunks, func(c chunk) bool { return c.mayHoldUnlistedAborts(snapshot) }) {
 		g.Chunks = nil
 	}
 }
@@ -254,7 +256,7 @@ func (g *groupCopier) startChunk() (kept []chunk, next chunk, content []byte, er
 }
 
 // copyChunk adds the next chunk. It keeps the blocks that have arrived before an error.
-func (g *groupCopier) copyChunk(ctx context.Context, leader *api.Client, term int64) error {
+func (g *groupCopier) copyChunk(ctx context.Context, leader *api.Client, snapshot *node.Snapshot) error {
 	kept, next, buffer, err := g.startChunk()
 	if err != nil {
 		return err
@@ -270,13 +272,16 @@ func (g *groupCopier) copyChunk(ctx context.Context, leader *api.Client, term in
 		if position >= chunkBytes || next.End >= g.copy.Offsets.End {
 			return nil, nil
 		}
-		request := api.BlocksRequest{Term: term, Offsets: segment.Range{Start: next.End, End: g.copy.Offsets.End}}
+		request := api.BlocksRequest{Term: snapshot.Term, Offsets: segment.Range{Start: next.End, End: g.copy.Offsets.End}}
 		var result *node.SnapshotBlocks
 		if result, readErr = leader.ReadSnapshotBlocks(ctx, g.id, request); readErr != nil {
 			return nil, nil //nolint:nilerr // readErr is returned once the file is saved
 		}
 		if purgePoint = result.PurgePoint; mayLackTombstone(next) || slices.ContainsFunc(g.copy.Chunks, mayLackTombstone) {
 			g.copy.Chunks = nil
+			return nil, errOvertaken
+		}
+		if snapshot.PagePurgePoint != nil && purgePoint > *snapshot.PagePurgePoint {
 			return nil, errOvertaken
 		}
 		if slices.ContainsFunc(result.Blocks, func(block segment.Block) bool { return g.replacesLostRecords(block, result) }) {

@@ -28,6 +28,8 @@ type manifest struct {
 	StartTime      time.Time                `json:"start_time"`
 	Catalog        file                     `json:"catalog"` // a controller.Export, in the metadata group's directory
 	Groups         map[ids.Group]*groupCopy `json:"groups"`
+
+	SplitTransactions []SplitTransactions `json:"split_transactions,omitempty"`
 }
 
 // file is immutable, and named by its checksum.
@@ -99,10 +101,13 @@ type Summary struct {
 	CopiedBytes int64 `json:"copied_bytes"`
 	// TruncatedGroups lack their first records.
 	TruncatedGroups []string `json:"truncated_groups,omitempty"`
+	// SplitTransactions ended during the backup, so a restore may show them in only some of their groups.
+	SplitTransactions []SplitTransactions `json:"split_transactions,omitempty"`
 }
 
 func (m *manifest) summarize(copiedBytes int64) *Summary {
 	summary := &Summary{ID: m.ID, Cluster: m.Cluster, StartTime: m.StartTime, GroupCount: len(m.Groups), CopiedBytes: copiedBytes}
+	summary.SplitTransactions = m.SplitTransactions
 	for _, group := range m.Groups {
 		for _, listed := range group.listFiles() {
 			summary.SizeBytes += listed.SizeBytes

@@ -8,8 +8,9 @@ import "encoding/binary"
 const (
 	markerKeyBytes   = 4
 	markerTypeCommit = 1 // 0 is an abort
-	// markerPayloadHeader names the record header of Marker.Payload. Clients skip the headers of a control record.
-	markerPayloadHeader = "pacelog.aborted"
+	// markerHeader names the record header with Marker.OffsetCount, as a varint, and Marker.Page. Clients skip the
+	// headers of a control record.
+	markerHeader = "pacelog"
 )
 
 // IsTransactional reports whether the batch belongs to a transaction. That includes its marker.
@@ -27,7 +28,9 @@ type Marker struct {
 	ProducerEpoch    int16
 	CoordinatorEpoch int32
 	IsCommit         bool
-	Payload          []byte // a page of the index of aborted transactions, or nil
+	// OffsetCount is the distance from the transaction's first record in the group to the marker, or 0 if it has none.
+	OffsetCount int64
+	Page        []byte // of the index of aborted transactions; usually empty
 }
 
 // BuildTransactional is Build for a batch that the server writes in a client's transaction. It has no sequence.
@@ -46,15 +49,13 @@ func BuildMarker(marker Marker, timestamp int64) Batch {
 	if marker.IsCommit {
 		record.Key[markerKeyBytes-1] = markerTypeCommit
 	}
-	if marker.Payload != nil {
-		record.Headers = []Header{{Key: markerPayloadHeader, Value: marker.Payload}}
-	}
+	record.Headers = []Header{{Key: markerHeader, Value: append(binary.AppendVarint(nil, marker.OffsetCount), marker.Page...)}}
 	b := Build([]Record{record})
 	b.setTransactionFields(attributeTransactional|attributeControl, marker.ProducerID, marker.ProducerEpoch)
 	return b
 }
 
-// DecodeMarker requires IsControl. A marker is never compressed, and Payload aliases b. A malformed marker is an abort.
+// DecodeMarker requires IsControl. A marker is never compressed, and Page aliases b. A malformed marker is an abort.
 func (b Batch) DecodeMarker() Marker {
 	marker := Marker{ProducerID: b.GetProducerID(), ProducerEpoch: b.GetProducerEpoch()}
 	var record parsedRecord
@@ -63,8 +64,10 @@ func (b Batch) DecodeMarker() Marker {
 	}
 	marker.IsCommit = binary.BigEndian.Uint16(record.key[2:]) == markerTypeCommit
 	marker.CoordinatorEpoch = int32(binary.BigEndian.Uint32(record.value[2:]))
-	if headers := (fieldReader{remaining: record.encodedHeaders}); record.headerCount > 0 && string(headers.readBytes()) == markerPayloadHeader {
-		marker.Payload = headers.readBytes()
+	if headers := (fieldReader{remaining: record.encodedHeaders}); record.headerCount > 0 && string(headers.readBytes()) == markerHeader {
+		value := fieldReader{remaining: headers.readBytes()}
+		marker.OffsetCount = value.readVarlong()
+		marker.Page = value.remaining
 	}
 	return marker
 }

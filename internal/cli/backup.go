@@ -54,6 +54,26 @@ func describeBackup(summary *backup.Summary) string {
 		summary.StartTime.Format(time.RFC3339))
 }
 
+// maxListedTransactionCount bounds the lines of describeSplitTransactions.
+const maxListedTransactionCount = 20
+
+// describeSplitTransactions returns the lines that follow a message about a backup, or "".
+func describeSplitTransactions(summary *backup.Summary) string {
+	split := summary.SplitTransactions
+	if len(split) == 0 {
+		return ""
+	}
+	text := fmt.Sprintf("\nTransactions of %s ended during the backup. After a restore, each may be committed in only some of its partitions:",
+		formatCount(len(split), "transactional ID"))
+	for _, listed := range split[:min(len(split), maxListedTransactionCount)] {
+		text += fmt.Sprintf("\n  %q (producer %d), from %s on", listed.TransactionalID, listed.ProducerID, listed.Since.Format("2006-01-02T15:04:05.000Z07:00"))
+	}
+	if len(split) > maxListedTransactionCount {
+		text += "\n  'pacelog backup verify --json' lists all of them."
+	}
+	return text
+}
+
 func newBackupCreateCommand() *cobra.Command {
 	var options backup.CreateOptions
 	command := newAdminCommand(&cobra.Command{
@@ -72,7 +92,7 @@ it is repeated.`,
 		} else if err != nil {
 			return err
 		}
-		return s.printMessage(summary, "Backed up %s; copied %s.", describeBackup(summary), formatBytes(summary.CopiedBytes))
+		return s.printMessage(summary, "Backed up %s; copied %s.%s", describeBackup(summary), formatBytes(summary.CopiedBytes), describeSplitTransactions(summary))
 	})
 	command.Flags().BoolVar(&options.DiscardsLostRecords, "discard-lost-records", false,
 		"replace the backup even if it holds records that the cluster has lost in a recovery")
@@ -111,7 +131,7 @@ func newBackupVerifyCommand() *cobra.Command {
 		if err := checkTruncation(summary); err != nil {
 			return fmt.Errorf("%w; the rest is intact, and can be restored", err)
 		}
-		return progress.output.printMessage(summary, "The backup is intact: %s.", describeBackup(summary))
+		return progress.output.printMessage(summary, "The backup is intact: %s.%s", describeBackup(summary), describeSplitTransactions(summary))
 	}
 	return command
 }
@@ -157,7 +177,7 @@ Retention counts from the original appends, so records of an old backup expire a
 		case err != nil:
 			return err
 		}
-		return s.printMessage(summary, "Restored %s.", describeBackup(summary))
+		return s.printMessage(summary, "Restored %s.%s", describeBackup(summary), describeSplitTransactions(summary))
 	})
 	command.Flags().IntVar(&options.ReplicaCount, "replicas", 0, "replica `count` of every topic (default: as in the backup)")
 	command.Flags().StringVar(&credentials, "credentials", "", "`policy`, required with TLS: "+api.CredentialPolicyHelp)

@@ -41,12 +41,21 @@ const (
 )
 
 type consumeOptions struct {
-	from         string
-	groups       []int32
-	isFollowing  bool
-	maxCount     uint64
-	isJSON       bool
-	isEveryGroup bool
+	from          string
+	groups        []int32
+	isFollowing   bool
+	maxCount      uint64
+	isJSON        bool
+	isEveryGroup  bool
+	isUncommitted bool
+}
+
+// getIsolationLevel returns the value for Kafka's requests.
+func (o *consumeOptions) getIsolationLevel() int8 {
+	if o.isUncommitted {
+		return 0
+	}
+	return 1
 }
 
 func newConsumeCommand() *cobra.Command {
@@ -57,6 +66,7 @@ func newConsumeCommand() *cobra.Command {
 		Long: `Print a topic's records, one per line, up to the end that the topic had when the command started.
 Each group is printed in order; different groups interleave. A compacted group is read further if newer
 records may have replaced unread ones. The exit code is 1 if records were deleted before they were read.
+Of Kafka transactions, only the committed ones are printed, and a group ends at its first open one.
 
 --json prints JSON Lines with group, offset, time, timestamp_ms, key, value and headers. time is null for a
 timestamp outside the years 0 to 9999. A key or value that is not UTF-8 is given as key_base64 or
@@ -82,6 +92,7 @@ order. --key reads the groups that the key maps to, also from before the topic g
 	flags.String("since", "", "print only records from this `time` on: an age such as 15m, or an RFC 3339 time")
 	flags.String("until", "", "print only records before this `time`")
 	flags.BoolVar(&options.isEveryGroup, "all-groups", false, "search every group for --key")
+	flags.BoolVar(&options.isUncommitted, "uncommitted", false, "also print the records of open and aborted transactions")
 	command.MarkFlagsMutuallyExclusive("group", "all-groups")
 	connection := addKafkaFlags(command)
 
@@ -98,7 +109,12 @@ order. --key reads the groups that the key maps to, also from before the topic g
 			return err
 		}
 		defer client.Close()
+		isolation := kgo.ReadCommitted()
+		if options.isUncommitted {
+			isolation = kgo.ReadUncommitted()
+		}
 		poller, err := kgo.NewClient(append(connection.getKafkaOptions(),
+			kgo.FetchIsolationLevel(isolation), kgo.KeepControlRecords(), // A marker is no sign of compaction.
 			kgo.FetchMaxWait(fetchMaxWait), kgo.ConsumeResetOffset(kgo.NoResetOffset()),
 			kgo.MetadataMaxAge(5*topicPollInterval), // the node that it asks first may not know an added group yet
 		)...)
@@ -126,6 +142,7 @@ type offsetRange struct {
 	next, end int64
 	// isCompacted is set if compaction may have removed records of the range, in favor of ones past its end.
 	isCompacted    bool
+	firstSkipped   int64 // the offset for which isCompacted was set
 	extensionCount int
 }
 
@@ -214,7 +231,13 @@ func (c *consumer) findRanges(ctx context.Context) error {
 func (c *consumer) listOffsets(ctx context.Context, groups []int32, timestamp int64) (map[int32]int64, error) {
 	offsets := map[int32]int64{}
 	for {
-		listed, err := kadm.NewClient(c.client).ListOffsetsAfterMilli(ctx, timestamp, c.topic.name)
+		var listed kadm.ListedOffsets
+		var err error
+		if timestamp == endTimestamp && !c.options.isUncommitted {
+			listed, err = kadm.NewClient(c.client).ListCommittedOffsets(ctx, c.topic.name)
+		} else {
+			listed, err = kadm.NewClient(c.client).ListOffsetsAfterMilli(ctx, timestamp, c.topic.name)
+		}
 		var missing []int32
 		for _, group := range groups {
 			if answer, isListed := listed.Lookup(c.topic.name, group); isListed && answer.Err == nil && answer.Offset >= 0 {
@@ -377,11 +400,13 @@ func (c *consumer) printRecords(ctx context.Context, fetches kgo.Fetches) (err e
 		if c.ranges[record.Partition] == nil {
 			continue
 		}
-		if err := c.printRecord(encoder, record); err != nil {
-			return fmt.Errorf("print offset %d of group %d: %w", record.Offset, record.Partition, err)
-		}
-		if c.printedCount++; c.printedCount == c.options.maxCount {
-			clear(c.ranges)
+		if !record.Attrs.IsControl() {
+			if err := c.printRecord(encoder, record); err != nil {
+				return fmt.Errorf("print offset %d of group %d: %w", record.Offset, record.Partition, err)
+			}
+			if c.printedCount++; c.printedCount == c.options.maxCount {
+				clear(c.ranges)
+			}
 		}
 		if err := c.advance(ctx, record.Partition, record.Offset+1); err != nil {
 			return err
@@ -408,7 +433,9 @@ func (c *consumer) printRecord(encoder *json.Encoder, record *kgo.Record) error 
 // skipCompactedOffsets advances to next over offsets that have no record.
 func (c *consumer) skipCompactedOffsets(ctx context.Context, group int32, next int64) error {
 	for remaining := c.ranges[group]; remaining != nil && remaining.next < next && !c.options.isFollowing; remaining = c.ranges[group] {
-		remaining.isCompacted = true
+		if !remaining.isCompacted {
+			remaining.isCompacted, remaining.firstSkipped = true, remaining.next
+		}
 		if err := c.advance(ctx, group, min(next, remaining.end)); err != nil {
 			return err
 		}
@@ -423,6 +450,9 @@ func (c *consumer) advance(ctx context.Context, group int32, next int64) error {
 	}
 	if remaining.next = next; next < remaining.end || c.options.isFollowing {
 		return nil
+	}
+	if remaining.isCompacted && !c.options.isUncommitted && c.hasAbortedRecord(ctx, group, remaining.firstSkipped) {
+		remaining.isCompacted = false
 	}
 	if remaining.isCompacted { // The Kafka protocol does not tell the compaction point, but the log end bounds it.
 		end, err := c.getLogEnd(ctx, group)
@@ -448,6 +478,7 @@ func (c *consumer) getLogEnd(ctx context.Context, group int32) (int64, error) {
 		partition := kmsg.NewListOffsetsRequestTopicPartition()
 		partition.Partition, partition.Timestamp = group, endTimestamp
 		request := kmsg.NewPtrListOffsetsRequest()
+		request.IsolationLevel = c.options.getIsolationLevel()
 		request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: c.topic.name, Partitions: []kmsg.ListOffsetsRequestTopicPartition{partition}}}
 		response, err := request.RequestWith(ctx, c.client)
 		if err == nil && len(response.Topics) == 1 && len(response.Topics[0].Partitions) == 1 && response.Topics[0].Partitions[0].ErrorCode == 0 {
@@ -465,26 +496,42 @@ func (c *consumer) finishEmptyRanges(ctx context.Context) error {
 	fetchCtx, cancel := context.WithTimeout(ctx, idlePollTimeout)
 	defer cancel()
 	for group, remaining := range c.ranges {
-		leader, _, _ := c.poller.PartitionLeader(c.topic.name, group)
-		partition := kmsg.NewFetchRequestTopicPartition()
-		partition.Partition, partition.FetchOffset, partition.PartitionMaxBytes = group, remaining.next, 1<<20
-		request := kmsg.NewPtrFetchRequest()
-		request.Topics = []kmsg.FetchRequestTopic{{Topic: c.topic.name, TopicID: c.topic.id, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
-		response, err := request.RequestWith(fetchCtx, c.client.Broker(int(leader)))
-		if err != nil || len(response.Topics) != 1 || len(response.Topics[0].Partitions) != 1 {
+		next, isFound := c.findNextRecord(fetchCtx, group, remaining.next, c.options.getIsolationLevel())
+		if !isFound {
 			continue
-		}
-		options := kgo.ProcessFetchPartitionOpts{Offset: remaining.next, Topic: c.topic.name, Partition: group}
-		fetched, next := kgo.ProcessFetchPartition(options, &response.Topics[0].Partitions[0], kgo.DefaultDecompressor(), nil)
-		if fetched.Err != nil {
-			continue
-		}
-		if len(fetched.Records) > 0 { // The poller delivers these.
-			next = fetched.Records[0].Offset
 		}
 		if err := c.skipCompactedOffsets(ctx, group, next); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// hasAbortedRecord reports whether the log still has a record at an offset that the read has skipped. Compaction removes
+// aborted records, so it has then not reached that offset, and aborts explain all later skips too.
+func (c *consumer) hasAbortedRecord(ctx context.Context, group int32, offset int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	next, isFound := c.findNextRecord(ctx, group, offset, 0)
+	return isFound && next == offset
+}
+
+// findNextRecord fetches once. It returns the offset of the first record or marker, or else where the response ends.
+func (c *consumer) findNextRecord(ctx context.Context, group int32, offset int64, isolationLevel int8) (next int64, isFound bool) {
+	leader, _, _ := c.poller.PartitionLeader(c.topic.name, group)
+	partition := kmsg.NewFetchRequestTopicPartition()
+	partition.Partition, partition.FetchOffset, partition.PartitionMaxBytes = group, offset, 1<<20
+	request := kmsg.NewPtrFetchRequest()
+	request.IsolationLevel = isolationLevel
+	request.Topics = []kmsg.FetchRequestTopic{{Topic: c.topic.name, TopicID: c.topic.id, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
+	response, err := request.RequestWith(ctx, c.client.Broker(int(leader)))
+	if err != nil || len(response.Topics) != 1 || len(response.Topics[0].Partitions) != 1 {
+		return 0, false
+	}
+	options := kgo.ProcessFetchPartitionOpts{Offset: offset, Topic: c.topic.name, Partition: group, KeepControlRecords: true}
+	fetched, next := kgo.ProcessFetchPartition(options, &response.Topics[0].Partitions[0], kgo.DefaultDecompressor(), nil)
+	if len(fetched.Records) > 0 {
+		next = fetched.Records[0].Offset
+	}
+	return next, fetched.Err == nil
 }

@@ -137,13 +137,20 @@ func (c *filteredConsumer) checkTopicID(topicID string) error {
 	return nil
 }
 
+func (c *filteredConsumer) getReadEnd(page *api.RecordPage) int64 {
+	if page.StableEnd != nil && !c.options.isUncommitted {
+		return *page.StableEnd
+	}
+	return page.LogEnd
+}
+
 // findRange starts a group's range at --from, or after the first records if they do not match.
 func (c *filteredConsumer) findRange(ctx context.Context, group int32) error {
 	page, err := c.readPage(ctx, group, url.Values{"offset": {c.options.from}, "max_bytes": {"1"}})
 	if err != nil {
 		return err
 	}
-	c.ranges[group] = &offsetRange{next: page.NextOffset, end: page.LogEnd, isCompacted: page.IsCompacted}
+	c.ranges[group] = &offsetRange{next: page.NextOffset, end: c.getReadEnd(page), isCompacted: page.IsCompacted}
 	if len(page.Records) > 0 {
 		c.ranges[group].next = page.Records[0].Offset
 	}
@@ -200,7 +207,7 @@ func (c *filteredConsumer) readGroup(ctx context.Context, group int32) error {
 			return err
 		}
 		if remaining.end < 0 {
-			remaining.end = page.LogEnd
+			remaining.end = c.getReadEnd(page)
 		}
 		if err := c.advancePastPage(ctx, group, page); err != nil {
 			return err
@@ -263,6 +270,9 @@ func (c *filteredConsumer) readNextPage(ctx context.Context, group int32) (*api.
 
 func (c *filteredConsumer) readPage(ctx context.Context, group int32, query url.Values) (page *api.RecordPage, err error) {
 	query.Set("encoding", "base64")
+	if c.options.isUncommitted {
+		query.Set("isolation", "read_uncommitted")
+	}
 	maps.Copy(query, c.filter)
 	policy := retry.Policy{Interval: retryInterval, Timeout: c.timeout, IsRetriable: func(err error) bool {
 		if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal {

@@ -36,6 +36,8 @@ type displacedAppendResult struct {
 	AppendedCount int `json:"appended_count"`
 	// SkippedCount records were at their offsets in the log, or an earlier run had appended them.
 	SkippedCount int `json:"skipped_count"`
+	// TransactionalCount records were omitted, because their transactions may be aborted or incomplete.
+	TransactionalCount int `json:"transactional_count,omitempty"`
 }
 
 type displacedAppender struct {
@@ -69,6 +71,7 @@ They get new offsets, and the header pacelog-origin with their group's ID, origi
 A record that the log holds at its original offset is skipped, and so is one that this command has
 appended before, so it can be repeated, interrupted, and run for each node's directory as the same user.
 Some records may never have been acknowledged, and their producers may have sent them again; see 'group print-displaced'.
+The records of Kafka transactions are omitted and counted, because they may be aborted or incomplete.
 GROUP is TOPIC:NUMBER. ` + displacedDirectoryHelp,
 		Example: "  pacelog group append-displaced telemetry:17 /var/lib/pacelog/displaced/19-0-export",
 	}, func(s *session, arguments []string) error {
@@ -91,6 +94,9 @@ GROUP is TOPIC:NUMBER. ` + displacedDirectoryHelp,
 		if err := displaced.VisitBatches(appender.appendBatch); err != nil {
 			return fmt.Errorf("%w. Appended %s before that; repeating the command duplicates none", err, formatCount(result.AppendedCount, "record"))
 		}
+		if result.TransactionalCount > 0 {
+			s.command.PrintErrf("warning: omitted %s of transactions; see 'pacelog group print-displaced'\n", formatCount(result.TransactionalCount, "record"))
+		}
 		return s.printMessage(result, "Appended %s to %s, and skipped %d that it already holds.",
 			formatCount(result.AppendedCount, "record"), group.Name, result.SkippedCount)
 	})
@@ -103,7 +109,7 @@ GROUP is TOPIC:NUMBER. ` + displacedDirectoryHelp,
 // loadTopicSettings refuses a group that cannot take the records of the group displacedID.
 func (a *displacedAppender) loadTopicSettings(displacedID ids.Group, replacesValues bool) error {
 	group := a.group
-	if group.ID == ids.MetadataGroup || group.Topic == controller.OffsetsTopic {
+	if group.ID == ids.MetadataGroup || controller.IsInternalTopic(group.Topic) {
 		return fmt.Errorf("only the cluster appends to %s; repeat the changes that 'pacelog group print-displaced' shows", group.Name)
 	}
 	if group.ID != displacedID {
@@ -127,6 +133,12 @@ func (a *displacedAppender) loadTopicSettings(displacedID ids.Group, replacesVal
 
 func (a *displacedAppender) appendBatch(data batch.Batch) error {
 	if data.GetNextOffset() <= a.fromOffset {
+		return nil
+	}
+	if data.IsTransactional() {
+		if !data.IsControl() {
+			a.result.TransactionalCount += data.GetRecordCount()
+		}
 		return nil
 	}
 	if generation := raft.GetGeneration(uint64(max(0, data.GetLeaderEpoch()))); generation != a.generation {

@@ -35,6 +35,10 @@ func (unfinalizedTransactions) ListTransactions(done func([]transactions.Descrip
 	done(nil, nil)
 }
 
+func (unfinalizedTransactions) ListGroupTransactions(_ ids.Group, done func([]transactions.Description, error)) {
+	done(nil, node.ErrUnavailable)
+}
+
 func (unfinalizedTransactions) AbortTransaction(_ ids.Group, _ transactions.Producer, done func(error)) {
 	done(node.ErrTransactionState)
 }

@@ -15,6 +15,7 @@ type Transactions interface {
 	EndTransaction(request transactions.EndRequest, done func(transactions.Producer, error))
 	DescribeTransaction(transactionalID string, done func(transactions.Description, error))
 	ListTransactions(done func([]transactions.Description, error))
+	ListGroupTransactions(id ids.Group, done func([]transactions.Description, error))
 	AbortTransaction(id ids.Group, producer transactions.Producer, done func(error))
 }
 

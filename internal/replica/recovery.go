@@ -78,6 +78,7 @@ func (r *Replica) PlanRecovery(host Host, node raft.Member, knownTerm uint64, st
 	for _, state := range states {
 		r.mergeState(state)
 	}
+	r.adoptScannedTransactions(states)
 	if r.state.prepareRecovery(r.GetGaps()); r.firstUnappliedOffset != nil {
 		r.state.unlistedLossEnd = nil // the skipped entries may have listed a loss
 	}

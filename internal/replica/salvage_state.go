@@ -19,6 +19,8 @@ type salvageState struct {
 	assumedAppends map[producerKey][]rememberedAppend // the named appends among those entries, oldest first
 	truncatedEnd   int64                              // see History.TruncatedEnd
 	unproven       []raft.Entry                       // see History.UnprovenBatches
+	// transactionsBeforeSkip is the transactions at Replica.firstUnappliedOffset, if that is set.
+	transactionsBeforeSkip *State
 }
 
 func (s *salvageState) addTerm(term, lastIndex uint64) {

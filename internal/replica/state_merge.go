@@ -27,7 +27,7 @@ type StateRequest struct {
 // noteUnappliedEntries records that entries at or after offset were skipped.
 func (r *Replica) noteUnappliedEntries(offset int64) {
 	if r.firstUnappliedOffset == nil {
-		r.firstUnappliedOffset = &offset
+		r.firstUnappliedOffset, r.salvage.transactionsBeforeSkip = &offset, r.state.copyTransactions()
 	}
 }
 

@@ -21,6 +21,7 @@ type producerScan struct {
 	omittedID, maxID int64
 	isTruncated      bool
 	generations      generationStarts
+	transactions     *transactionScan // nil unless the state is from NewLostState
 }
 
 func (p *producer) isOwnedBy(owner uint64) bool { return p.owner == owner || p.owner == unknownOwner }
@@ -55,6 +56,9 @@ func (s SharedState) AddStoredBlock(block *segment.Block) error {
 	for data := range batch.Split(raw) {
 		s.replica.state.LastRecovery.Generation = raft.GetGeneration(uint64(max(0, data.GetLeaderEpoch())))
 		s.scan.generations.addStart(s.replica.state.LastRecovery.Generation, data.GetBaseOffset())
+		if s.scan.transactions != nil {
+			s.scan.transactions.addStoredBatch(data)
+		}
 		// Compaction may have removed records, so the fingerprint is unknown.
 		incoming := newProducerSequence(data, 0, nil, unknownOwner)
 		if s.scan.omittedID < incoming.key.id && incoming.key.id <= s.scan.maxID && data.GetBaseOffset() >= block.Start {

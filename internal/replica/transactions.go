@@ -146,11 +146,14 @@ func (s *State) applyTransactionalBatch(data batch.Batch) {
 		return
 	}
 	marker := data.DecodeMarker()
-	if marker.Payload != nil {
-		s.Aborted.AddPage(marker.Payload, data.GetBaseOffset())
+	if len(marker.Page) > 0 {
+		s.Aborted.AddPage(marker.Page, data.GetBaseOffset())
 	}
-	if !marker.IsCommit && firstOffset != noOffset {
-		s.Aborted.AddTransaction(marker.ProducerID, firstOffset, data.GetBaseOffset())
+	// The two offsets differ only in a recovery. If the open transaction is older, its own marker is lost. Its records
+	// may be aborted, and the index cannot tell them from those of this one.
+	declaredOffset := data.GetBaseOffset() - marker.OffsetCount
+	if start := min(firstOffset, declaredOffset); start < data.GetBaseOffset() && (!marker.IsCommit || firstOffset < declaredOffset) {
+		s.Aborted.AddTransaction(marker.ProducerID, start, data.GetBaseOffset())
 	}
 }
 
@@ -244,12 +247,15 @@ func (r *Replica) ProposeMarker(p *MarkerProposal) {
 
 func (r *Replica) proposeMarkerBatch(marker batch.Marker, pageLength int) {
 	if r.proposedTransactions.pageIndex <= r.consensus.GetCommitIndex() {
-		marker.Payload = r.state.Aborted.PlanPage(pageLength)
+		marker.Page = r.state.Aborted.PlanPage(pageLength)
+	}
+	if open := r.FindProposedTransaction(marker.ProducerID); open != nil {
+		marker.OffsetCount = max(0, r.proposedOffset-open.firstOffset)
 	}
 	data := batch.BuildMarker(marker, r.host.GetWallTime().UnixMilli())
 	data.SetPosition(r.proposedOffset, int32(r.GetTerm()))
 	index := r.consensus.Propose(raft.Entry{Kind: entryBatch, Time: r.host.GetAppendTime().UnixMilli(), Data: data})
-	if marker.Payload != nil {
+	if marker.Page != nil {
 		r.proposedTransactions.pageIndex = index
 	}
 	incoming := newProducerSequence(data, 0, nil, 0)

@@ -59,7 +59,7 @@ func (c *cluster) recordOutcome(t *transactionModel, isCommit bool, source strin
 func (c *cluster) recordTransactionalBatch(m *groupModel, data batch.Batch) {
 	index := slices.IndexFunc(m.openTransactions, func(open openTransactionModel) bool { return open.producer.ID == data.GetProducerID() })
 	if data.IsControl() {
-		if m.records[data.GetBaseOffset()].isMarker = true; data.DecodeMarker().Payload != nil {
+		if m.records[data.GetBaseOffset()].isMarker = true; len(data.DecodeMarker().Page) > 0 {
 			c.counts["page of aborted transactions"]++
 		}
 		if index >= 0 {

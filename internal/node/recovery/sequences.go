@@ -34,7 +34,7 @@ func (s *Service) collectLostState(g *group.Group, donors []producers.Donor, don
 		s.fetchSharedStates(g, request, donors, nil, done)
 		return
 	}
-	state := g.NewStoredState(s.Limits.ScannedProducerCount)
+	state := g.NewLostState(s.Limits.ScannedProducerCount, request)
 	s.scanSequences(g, request.FirstUnappliedOffset, state, func(err error) {
 		if err != nil {
 			done(nil, err)

@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/node/transactions"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/producerstore"
@@ -32,6 +33,14 @@ type Snapshot struct {
 	LostRanges []segment.Range `json:"lost_ranges,omitempty"`
 	// LostSettings protect records that the catalog's settings would delete. Older releases omit them.
 	LostSettings *group.ExportedSettings `json:"lost_settings,omitempty"`
+	// UnstableOffsetCount is the distance from the first record of an open transaction to Offsets.End.
+	UnstableOffsetCount int64 `json:"unstable_offset_count,omitempty"`
+	// AbortedStart is aborted.Index.Start. PagePurgePoint, unless nil, is the purge point up to which the log keeps the
+	// pages of that index.
+	AbortedStart   int64  `json:"aborted_start,omitempty"`
+	PagePurgePoint *int64 `json:"page_purge_point,omitempty"`
+	// Transactions is set by the admin API, for a group of controller.TransactionsTopic.
+	Transactions []transactions.Description `json:"transactions,omitempty"`
 }
 
 // SnapshotBlocks is a part of a snapshot's records.
@@ -52,7 +61,13 @@ func (s *Service) TakeSnapshot(id ids.Group, earlier replica.History, done func(
 				done(nil, err)
 				return
 			}
+			var pagePurgePoint *int64
+			if state := g.GetState(); state.Aborted.GetPageEnd(state.NextOffset) > 0 {
+				pagePurgePoint = new(max(state.PurgePoint, g.GetCoverage().PurgedThrough))
+			}
 			done(&Snapshot{
+				UnstableOffsetCount: g.GetState().NextOffset - g.GetState().GetMaxCompactionPoint(),
+				AbortedStart:        g.GetState().Aborted.Start, PagePurgePoint: pagePurgePoint,
 				Term: int64(g.GetTerm()), Offsets: segment.Range{Start: g.GetState().LogStart, End: g.GetState().NextOffset},
 				State: g.EncodeSnapshot(), ProducerFiles: g.GetProducerStore().ListRunFiles(),
 				StoredBytes: estimateLogBytes(g),

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
 )
 
 // The values of Description.Status, which are Kafka's.
@@ -19,17 +21,18 @@ const (
 
 // Description is the state of one transactional ID. Times are in Unix milliseconds.
 type Description struct {
-	ID         string
-	Producer   Producer
-	Status     string
-	Timeout    time.Duration
-	StartTime  int64 // of the unfinished transaction, or -1
-	UpdateTime int64
-	Groups     []ids.Group // in which it has not ended
+	ID        string        `json:"id"`
+	Producer  Producer      `json:"producer"`
+	Status    string        `json:"status"`
+	Timeout   time.Duration `json:"-"`
+	StartTime int64         `json:"start_time"` // of the unfinished transaction, or -1
+	Groups    []ids.Group   `json:"-"`          // in which it has not ended
+	// EndedSerial changes with each transaction that gets an outcome.
+	EndedSerial uint64 `json:"ended_serial,string"`
 }
 
 func (e *entry) describe() Description {
-	d := Description{ID: e.id, Producer: e.producer, Status: StatusEmpty, Timeout: e.timeout, StartTime: -1, UpdateTime: e.updateTime}
+	d := Description{ID: e.id, Producer: e.producer, Status: StatusEmpty, Timeout: e.timeout, StartTime: -1, EndedSerial: e.ended.Serial}
 	selectStatus := func(isCommit bool, commitStatus, abortStatus string) string {
 		if isCommit {
 			return commitStatus
@@ -67,6 +70,34 @@ func (s *Service) ListTransactions(done func([]Description, error)) {
 	s.Loop.Post(func() { s.listPartitions(0, nil, done) })
 }
 
+// ListGroupTransactions is ListTransactions for one group of controller.TransactionsTopic, which this node must lead.
+func (s *Service) ListGroupTransactions(id ids.Group, done func([]Description, error)) {
+	s.Loop.Post(func() {
+		var p *partition
+		if topic := s.findTopic(); topic != nil && slices.Contains(topic.Groups, id) {
+			p = s.ensurePartition(topic, slices.Index(topic.Groups, id))
+		}
+		if p == nil || !p.isLoaded {
+			done(nil, nodeerr.ErrUnavailable)
+			return
+		}
+		descriptions := p.appendDescriptions(nil)
+		s.Access.ConfirmLeader(id, func(_ *group.Group, err error) {
+			if err == nil && !p.isCurrent() {
+				err = nodeerr.ErrNotLeader
+			}
+			done(descriptions, err)
+		})
+	})
+}
+
+func (p *partition) appendDescriptions(descriptions []Description) []Description {
+	for element := p.byUpdate.Front(); element != nil; element = element.Next() {
+		descriptions = append(descriptions, element.Value.(*entry).describe())
+	}
+	return descriptions
+}
+
 // listPartitions takes one task for each partition, so that a long list does not hold the loop.
 func (s *Service) listPartitions(index int, descriptions []Description, done func([]Description, error)) {
 	topic := s.findTopic()
@@ -79,9 +110,7 @@ func (s *Service) listPartitions(index int, descriptions []Description, done fun
 			done(nil, ErrLoading)
 			return
 		}
-		for element := p.byUpdate.Front(); element != nil; element = element.Next() {
-			descriptions = append(descriptions, element.Value.(*entry).describe())
-		}
+		descriptions = p.appendDescriptions(descriptions)
 	}
 	s.Loop.Post(func() { s.listPartitions(index+1, descriptions, done) })
 }

@@ -13,8 +13,8 @@ import (
 
 // Producer is what a client names in its requests.
 type Producer struct {
-	ID    int64
-	Epoch int16
+	ID    int64 `json:"id,string"`
+	Epoch int16 `json:"epoch"`
 }
 
 // NoProducer is the Producer of a client that has none yet.
