@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,7 +56,7 @@ func TestFullProducerTablesRefuseNewProducersOnlyUntilTheUpgrade(t *testing.T) {
 		err = appendAs(fullGroups[count%2], fmt.Sprint("truck-", count), 0)
 	}
 	require.ErrorIs(t, err, replica.ErrProducerMemory)
-	require.InEpsilon(t, full.process.Limits.ProducerBytes, *accessField[int](&full.producers, "memoryBytes"), 0.01)
+	require.InEpsilon(t, full.process.Limits.ProducerBytes, accessField[atomic.Int64](&full.producers, "memoryBytes").Load(), 0.01)
 	c.scheduler.RunFor(time.Second)
 	for _, m := range c.members {
 		require.Equal(t, []ids.Node{full.GetID()}, m.node.producers.ListNodesWithFullProducerMemory())
@@ -78,7 +79,7 @@ func TestFullProducerTablesRefuseNewProducersOnlyUntilTheUpgrade(t *testing.T) {
 		c.scheduler.RunFor(time.Millisecond)
 	}
 	require.EqualValues(t, count-1, full.process.Counters.DuplicateCount-duplicateCount, "each earlier producer's append is a retry")
-	require.Less(t, *accessField[int](&full.producers, "memoryBytes"), full.process.Limits.ProducerBytes/2)
+	require.Less(t, int(accessField[atomic.Int64](&full.producers, "memoryBytes").Load()), full.process.Limits.ProducerBytes/2)
 }
 
 func TestProducerIDIsDatedByTheClusterClock(t *testing.T) {

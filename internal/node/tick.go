@@ -77,7 +77,7 @@ func (n *Node) tick() {
 // the replicas' work for a whole cycle, which gives its shards enough to run in parallel.
 func (n *Node) finishBatch() {
 	n.appends.ServeQueue()
-	if n.batching.IsOutputDue() || n.replicas.IsInboxFull() {
+	if n.batching.IsOutputDue() || n.replicas.IsShardRunDue() {
 		n.settleReplicas()
 	}
 	n.routes.AnnounceChanges()

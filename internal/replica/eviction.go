@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/producerstore"
 	"pacelog/internal/version"
@@ -175,6 +176,16 @@ func decodeEvicted(record *producerstore.Record) (*producer, storedBounds, error
 	}
 	p.key, p.lastTime = producerKey{record.ID, record.Name}, record.Time
 	return &p, bounds, nil
+}
+
+// MayLoadProducer reports whether Deduplicate could need the producer store for the append of data.
+func (r *Replica) MayLoadProducer(data batch.Batch, named *NamedProducer) bool {
+	if !r.HasEvictedProducers() {
+		return false
+	}
+	incoming := newProducerSequence(data, 0, named, 0)
+	return incoming.isIdempotent() && r.pendingProducers[incoming.key] == nil && r.producers.byKey[incoming.key] == nil &&
+		incoming.key.id <= r.state.evictions.maxID
 }
 
 // findCommitted returns the committed state of a producer, or nil. The caller does not modify it. The error is

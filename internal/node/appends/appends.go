@@ -26,15 +26,20 @@ type Service struct {
 	queueEmptyTime    time.Duration
 	isWakeupScheduled bool
 	appendMonitor     appendMonitor
+
+	shards        []shardState // by their index
+	shardRunCount uint64
 }
 
-// Init must precede any other call.
+// Init must precede any other call, and follow that of Groups.
 func (s *Service) Init(context *process.Context, dependencies Dependencies) {
 	s.Context, s.Dependencies = context, dependencies
+	s.shards = make([]shardState, len(s.Groups.ListShards()))
 }
 
 // groupState is this package's state for one replica.
 type groupState struct {
+	dispatchEnd    uint64 // Service.shardRunCount once the shard has taken all dispatched appends
 	flows          []*flow
 	flowsBySender  map[sender]*flow
 	parked         []*flow // may also list flows that have since been queued or deleted

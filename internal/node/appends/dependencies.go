@@ -52,7 +52,9 @@ type Groups interface {
 	PrepareDraft(id ids.Group, data batch.Batch) delta.Draft
 	FindGroup(id ids.Group) *group.Group
 	GetMissingGroupError(id ids.Group) error
+	GetShard(id ids.Group) *group.Shard
 	ListGroups() []*group.Group
+	ListShards() []*group.Shard
 }
 
 // Routes is implemented by routing.Table.
@@ -81,6 +83,7 @@ type Health interface {
 // Admission is implemented by admission.Controller.
 type Admission interface {
 	CheckBounds(g *group.Group) admission.Decision
+	CountUncommittedBytes(g *group.Group)
 	RequestRoom(size int) (hasRoom bool, retryDelay time.Duration)
 	HasOvertakingRoom() bool
 	GetDrainRate() float64

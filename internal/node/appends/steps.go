@@ -46,7 +46,7 @@ func (s *Service) Append(requests ...*Request) {
 	})
 }
 
-// attemptOutcome is the result of one pass of an append through the steps of attemptAppend.
+// attemptOutcome is the result of one pass of an append through the steps of attemptOnLoop.
 type attemptOutcome uint8
 
 const (
@@ -108,8 +108,8 @@ func (s *Service) startFlow(request *Request) {
 	}
 }
 
-// attemptAppend validates, deduplicates, admits and proposes request. Only the last step writes, and needs hasTurn.
-func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
+// attemptOnLoop validates, deduplicates, admits and proposes request. Only the last step writes, and needs hasTurn.
+func (s *Service) attemptOnLoop(request *Request, hasTurn bool) attemptOutcome {
 	g, delay := request.group, s.Now()-request.arrivalTime
 	switch s.validateLeader(g, request, delay) {
 	case leaderPending:
@@ -172,10 +172,7 @@ func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
 		return request.deferOrRefuse(appendQueued)
 	}
 
-	request.ticket = s.Admission.IssueTicket(g, admission.Demand{
-		Bytes: request.getCost(), Delay: delay,
-		GroupHeldBytes: getState(g).heldBytes, StreamBytes: request.Stream.getPendingBytes(),
-	})
+	s.issueTicket(request)
 	g.Propose(&proposal, &checked)
 	if (request.isResend || proposal.PreviousOffset != nil) && g.NeedsPreviousOffset(request.Batch.GetProducerID()) {
 		request.getRefusals().recordLastProposal(request)
@@ -184,6 +181,13 @@ func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
 	s.forgottenProducers.recordProposal(request)
 	g.RequestFlush()
 	return appendProposed
+}
+
+func (s *Service) issueTicket(request *Request) {
+	request.ticket = s.Admission.IssueTicket(request.group, admission.Demand{
+		Bytes: request.getCost(), Delay: s.Now() - request.arrivalTime,
+		GroupHeldBytes: getState(request.group).heldBytes, StreamBytes: request.Stream.getPendingBytes(),
+	})
 }
 
 // leaderValidation says whether this replica may take an append.

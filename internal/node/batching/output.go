@@ -41,6 +41,7 @@ func (b *Pacer) TickBatching() {
 	interval := max(loadInterval, b.roundTrip/roundTripDivisor)
 	b.interval = max(min(interval, b.Load.Budget.Target/latencyTargetDivisor, maxInterval), minInterval)
 	b.isBusy = b.messageCount >= busyMessagesPerTick || (b.isBusy && b.messageCount >= busyMessagesPerTick/2)
+	b.UsesShards = b.isBusy || b.Config.Experiments.ShardWorkPerThread > 0
 	b.messageCount = 0
 }
 
@@ -52,11 +53,10 @@ func (b *Pacer) getOutputDeadline() time.Duration {
 	return b.cycleStart + b.interval
 }
 
-// IsBusy reports that the node works in cycles.
-func (b *Pacer) IsBusy() bool { return b.isBusy && !b.IsStopped() }
+func (b *Pacer) isPaced() bool { return b.isBusy && !b.IsStopped() }
 
 // IsOutputDue reports that this batch of tasks ends a cycle. Otherwise a later batch will.
-func (b *Pacer) IsOutputDue() bool { return !b.IsBusy() || b.Now() >= b.getOutputDeadline() }
+func (b *Pacer) IsOutputDue() bool { return !b.isPaced() || b.Now() >= b.getOutputDeadline() }
 
 // StartOutput starts the WAL write and sends the frames, if they are due.
 func (b *Pacer) StartOutput() {
@@ -71,7 +71,7 @@ func (b *Pacer) StartOutput() {
 		}
 	}
 	b.Peers.SendFrames(isDue)
-	if deadline := b.getOutputDeadline(); b.IsBusy() && deadline != b.inputTime {
+	if deadline := b.getOutputDeadline(); b.isPaced() && deadline != b.inputTime {
 		b.inputTime = deadline
 		b.Loop.DeferInput(deadline - b.Loop.Now())
 	}

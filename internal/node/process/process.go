@@ -21,6 +21,8 @@ type Context struct {
 	Counters   stats.Counters
 	LogSummary LogSummary
 	Load       load.Load // as of the latest tick
+	// UsesShards means that the node is busy enough to queue messages and appends for its shards, as of the latest tick.
+	UsesShards bool
 
 	cachedNow      time.Duration
 	cachedWallTime time.Time

@@ -65,7 +65,7 @@ type Disk interface {
 
 // Peers is implemented by peers.Table.
 type Peers interface {
-	EnsurePeer(id ids.Node) *peers.Peer
+	FindPeer(id ids.Node) *peers.Peer
 	GetPublishedTimeBounds() peers.TimeBounds
 	ListPeers() []*peers.Peer
 }

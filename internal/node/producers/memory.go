@@ -35,11 +35,11 @@ func (m *Manager) StartProducers() {
 }
 
 func (m *Manager) TickProducers() {
-	m.memoryBytes = 0
+	memoryBytes := 0
 	m.budget.ReadWindowBytes = m.Scheduler.GetWindowBytes(iosched.ColdRead)
 	maxTableBytes := m.computeMaxTableBytes()
 	for _, g := range m.Groups.ListGroups() {
-		m.memoryBytes += g.GetProducerBytes()
+		memoryBytes += g.GetProducerBytes()
 		if m.Stores.HasOpenStore(g) && g.HasEvictedProducers() {
 			m.tickProducerStore(g)
 		}
@@ -47,10 +47,11 @@ func (m *Manager) TickProducers() {
 			m.proposeEviction(g, maxTableBytes)
 		}
 	}
+	m.memoryBytes.Store(int64(memoryBytes))
 	isFull := m.IsProducerMemoryFull()
 	if isFull && !m.wasFull {
 		m.Logger.Warn("producer tables are full; this node's groups refuse new producers until some are evicted or --memory-limit is raised",
-			"bytes", m.memoryBytes, "limit", m.Limits.ProducerBytes)
+			"bytes", memoryBytes, "limit", m.Limits.ProducerBytes)
 	}
 	m.wasFull = isFull
 }
@@ -102,7 +103,9 @@ func (m *Manager) ProposeProducerExpiry(g *group.Group, now int64, kafkaExpiry, 
 	}
 }
 
-func (m *Manager) IsProducerMemoryFull() bool { return m.memoryBytes >= m.Limits.ProducerBytes }
+func (m *Manager) IsProducerMemoryFull() bool {
+	return m.memoryBytes.Load() >= int64(m.Limits.ProducerBytes)
+}
 
 func (m *Manager) ListNodesWithFullProducerMemory() (nodes []ids.Node) {
 	if m.IsProducerMemoryFull() {
@@ -117,20 +120,21 @@ func (m *Manager) ListNodesWithFullProducerMemory() (nodes []ids.Node) {
 }
 
 // ReserveTableMemory admits a new producer. Only a leader decides, from its own tables and its live
-// members' heartbeats. Followers apply whatever commits, so all tables of a group stay equal.
+// members' heartbeats. Followers apply whatever commits, so all tables of a group stay equal. The replica's
+// shard may call it.
 func (m *Manager) ReserveTableMemory(g *group.Group, byteCount int) error {
 	if full := m.findFullMember(g); full != ids.NoNode {
 		return fmt.Errorf("%w: on node %d they have reached a quarter of --memory-limit; retry once idle producers have left memory or the limit is raised",
 			replica.ErrProducerMemory, full)
 	}
-	m.memoryBytes += byteCount
+	m.memoryBytes.Add(int64(byteCount))
 	return nil
 }
 
 func (m *Manager) findFullMember(g *group.Group) ids.Node {
 	for _, member := range g.GetMembership().Members {
-		p := m.Peers.EnsurePeer(member.Node)
-		if (member.Node == m.Config.ID && m.IsProducerMemoryFull()) || (p.Link.IsAlive && p.IsProducerMemoryFull) {
+		p := m.Peers.FindPeer(member.Node)
+		if (member.Node == m.Config.ID && m.IsProducerMemoryFull()) || (p != nil && p.Link.IsAlive && p.IsProducerMemoryFull) {
 			return member.Node
 		}
 	}

@@ -17,8 +17,8 @@ type Manager struct {
 
 	counter atomic.Int64 // shared with other goroutines
 
-	// memoryBytes is the size of the tables at the last tick, plus the producers admitted since.
-	memoryBytes int
+	// memoryBytes is the size of the tables at the last tick, plus the producers admitted since, also by shards.
+	memoryBytes atomic.Int64
 	wasFull     bool
 	tableSizes  []int // the buffer of computeMaxTableBytes
 	budget      producerstore.Budget

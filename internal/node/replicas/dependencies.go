@@ -103,7 +103,6 @@ type Peers interface {
 // Batching is implemented by batching.Pacer.
 type Batching interface {
 	CountMessage(kind raft.MessageKind)
-	IsBusy() bool
 }
 
 // Groups is implemented by group.Table.
@@ -192,6 +191,7 @@ type Admission interface {
 // Appends is implemented by appends.Service.
 type Appends interface {
 	ShardAppends
+	AttemptReturnedAppends(shards []*group.Shard)
 	ExpireAppends(g *group.Group)
 	HasParkedAppends(g *group.Group) bool
 	ReleaseHeldAppends(g *group.Group)

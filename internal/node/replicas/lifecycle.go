@@ -87,6 +87,7 @@ func (d *Driver) HasUnsyncedRemoval() bool { return d.removalSequence > d.WAL.Ge
 func (d *Driver) closeGroup(g *group.Group) {
 	g.ResolveWaiters()
 	g.MarkClosed()
+	d.hasClosedGroup = true
 	d.Admission.CountUncommittedBytes(g)
 	g.ExpireWaiters(math.MaxInt64)
 	d.Appends.ReleaseHeldAppends(g)

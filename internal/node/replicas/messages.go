@@ -32,11 +32,11 @@ func (d *Driver) ReceiveRaftMessage(p *peers.Peer, r *wire.Reader) {
 
 // shouldQueueMessage is false for the metadata group, because all shards read that replica.
 func (d *Driver) shouldQueueMessage(id ids.Group) bool {
-	return id != ids.MetadataGroup && (d.inboxBytes > 0 || d.Batching.IsBusy() || d.Config.Experiments.ShardWorkPerThread > 0)
+	return id != ids.MetadataGroup && (d.inboxBytes > 0 || d.UsesShards)
 }
 
-// IsInboxFull reports that RunShards must not be delayed.
-func (d *Driver) IsInboxFull() bool { return d.inboxBytes >= maxInboxBytes }
+// IsShardRunDue reports that RunShards must not wait for the end of a cycle.
+func (d *Driver) IsShardRunDue() bool { return d.inboxBytes >= maxInboxBytes || d.hasClosedGroup }
 
 // handleMessage runs on the loop.
 func (d *Driver) handleMessage(p *peers.Peer, id ids.Group, message *raft.Message) {

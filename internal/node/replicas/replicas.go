@@ -19,6 +19,7 @@ type Driver struct {
 	decoded           raft.Message
 	workers           []*shardWorker // by the index of their shard
 	inboxBytes        int            // of all workers
+	hasClosedGroup    bool           // since the last RunShards; its dispatched appends still hold tickets
 	tombstones        map[ids.Group]raft.ReplicaID
 	tailBytes         int
 	isGroupTickPosted bool

@@ -7,8 +7,9 @@ import (
 // RunShards gives the replicas their queued messages and syncs, and settles each that has called RequestFlush. That can
 // leave new work for the shards.
 func (d *Driver) RunShards() {
-	d.inboxBytes = 0
+	d.inboxBytes, d.hasClosedGroup = 0, false
 	shards := d.Groups.RunShards(func(shard *group.Shard) { d.workers[shard.Index].runShard() })
+	d.Appends.AttemptReturnedAppends(shards)
 	// All outcomes that the shards have taken are delivered before the loop decides later ones.
 	for _, shard := range shards {
 		result := &d.workers[shard.Index].result

@@ -7,7 +7,7 @@ import (
 )
 
 // ShardDependencies is everything that a shard's thread may call, besides its own replicas. Several threads call these
-// methods at once. Each may therefore change the replica that it is given, and must only read all other state.
+// methods at once. Each may therefore change the replica or shard that it is given, and must only read all other state.
 type ShardDependencies struct {
 	Groups    ShardGroups
 	Rollback  ShardRollback
@@ -66,6 +66,7 @@ type ShardAdmission interface {
 // ShardAppends is part of Appends.
 type ShardAppends interface {
 	MayReleaseAppends(g *group.Group) bool
+	ProposeDispatchedAppends(shard *group.Shard)
 }
 
 // ShardReads is part of Reads.

@@ -59,6 +59,7 @@ func (w *shardWorker) runShard() {
 	w.inbox = resetSlice(w.inbox)
 	clear(w.decoded.Entries[:cap(w.decoded.Entries)]) // they would keep a frame alive
 	clear(w.deferredGroups)
+	w.Appends.ProposeDispatchedAppends(w.shard)
 	for g := w.shard.TakeDirtyGroup(); g != nil; g = w.shard.TakeDirtyGroup() {
 		if !g.IsClosed && !w.trySettleGroup(g) {
 			w.result.unsettledGroups = append(w.result.unsettledGroups, g)
