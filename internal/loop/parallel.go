@@ -30,7 +30,7 @@ func (l *Realtime) RunParallel(taskCount, threadCount int, run func(index int)) 
 	if taskCount == 0 {
 		return
 	}
-	pool := &l.helpers
+	pool, startTime := &l.helpers, l.Now()
 	call := &parallelCall{run: run, taskCount: int64(taskCount), finished: make(chan struct{})}
 	pool.current.Store(call)
 	helperCount := min(threadCount, taskCount, runtime.GOMAXPROCS(0), maxThreadCount) - 1
@@ -42,6 +42,7 @@ func (l *Realtime) RunParallel(taskCount, threadCount int, run func(index int)) 
 	}
 	call.runTasks()
 	<-call.finished
+	l.statistics.parallelTime.Add(int64(l.Now() - startTime))
 }
 
 func (p *helperPool) runHelper() {

@@ -20,6 +20,7 @@ type Realtime struct {
 	// idleWorkers hands work to a parked goroutine, whose stack has already grown.
 	idleWorkers chan job
 	helpers     helperPool
+	statistics  statistics
 
 	// These belong to the goroutine that runs the batch.
 	inputTime     time.Duration // the end of DeferInput, or 0
@@ -132,6 +133,7 @@ func (l *Realtime) drainQueue() {
 
 // runBatch reports whether another batch must follow. It is called, and returns, with the mutex held.
 func (l *Realtime) runBatch() bool {
+	startTime := l.Now()
 	if l.isInputDue() {
 		l.inputTime, l.needsPoll = 0, true
 		l.pipeline.finishCycle()
@@ -155,6 +157,8 @@ func (l *Realtime) runBatch() bool {
 	if l.inputTime == 0 || l.isClosed {
 		l.pipeline.reset()
 	}
+	l.statistics.batchCount.Add(1)
+	l.statistics.busyTime.Add(int64(l.Now() - startTime))
 	return l.hasTasks() || l.IsPipelined() || !l.isClosed && (l.needsPoll || l.isInputDue())
 }
 

@@ -190,6 +190,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	budgets := memory.NewClientBudgets(memoryLimitBytes)
 	budgets.EnforceCeiling(ctx)
 	registerBudgetMetrics(registry, budgets)
+	registerLoopMetrics(registry, eventLoop)
 	go budgets.Appends.WatchShortage(ctx, func(err error) {
 		n.RecordFrontEndFailure(fmt.Errorf("the part of --memory-limit for incoming appends is in use: %w", err))
 	})
