@@ -70,6 +70,8 @@ type Limits struct {
 	// stuck: the node refuses appends and stops acknowledging.
 	WALTargetBytes int64
 	WALLimitBytes  int64
+	// MaxWALTargetBytes replaces WALTargetBytes as far as the WAL takes more in a second. Its limit rises by as much.
+	MaxWALTargetBytes int64
 	// UnsyncedBytes is the target for the committed batches that stay in memory until a segment sync. The flush is
 	// stuck when they exceed it by as much as WALLimitBytes exceeds WALTargetBytes.
 	UnsyncedBytes int64
@@ -121,7 +123,7 @@ func NewLimits(memoryBytes int64) Limits {
 	segments.ReadCache, segments.ParentSyncs = segment.NewReadCache(int(steadyBytes)/16), new(segment.ParentSyncs)
 	return Limits{
 		Segments:       segments,
-		WALTargetBytes: steadyBytes / 10, WALLimitBytes: steadyBytes / 4,
+		WALTargetBytes: steadyBytes / 10, WALLimitBytes: steadyBytes / 4, MaxWALTargetBytes: min(memoryBytes/10, 512<<20),
 		UnsyncedBytes: min(memoryBytes/5, 512<<20), CachedBytes: steadyBytes / 32,
 		WALQueueBytes: min(memory/16, 64<<20), UncommittedBytes: min(memory/16, 512<<20), TailBytes: memory / 8,
 		ColdReadBytes: memory / 32, CompactionBytes: memory / 16, ProducerBytes: memory / 4,

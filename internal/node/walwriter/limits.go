@@ -25,6 +25,8 @@ func (w *Writer) GetTargetBytes() int64 {
 	case w.GetTickCount() > uint64(walTargetSeconds*time.Second/process.TickInterval): // until then the rate is unknown
 		target = min(max(int64(w.getPositionRate())*walTargetSeconds, target/4), target)
 	}
+	// Every replica syncs its segments once per target. More often than once a second, that would limit a fast node.
+	target = max(target, min(int64(w.GetSteadyRate()), w.Limits.MaxWALTargetBytes))
 	if w.isDiskFull {
 		return min(target, fullDiskFileCount*w.Limits.WALGeometry.FileBytes) + 2*w.baseBytes
 	}

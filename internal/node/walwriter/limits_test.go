@@ -53,3 +53,18 @@ func TestWALIsFullAtItsLimitDuringADeferredFlush(t *testing.T) {
 	w.UpdateLimits(Pin{}, 0, false)
 	require.False(t, w.CanSaveEntries())
 }
+
+func TestTargetHoldsASecondOfWritesAsFarAsMemoryAllows(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ memoryBytes, rate, expectedBytes int64 }{
+		{512 << 20, 300 << 20, 512 << 20 / 10 * 3 / 2},
+		{4 << 30, 20 << 20, 512 << 20 / 10 * 3 / 2},
+		{4 << 30, 300 << 20, 300 << 20},
+		{4 << 30, 2 << 30, 4 << 30 / 10},
+	} {
+		var w Writer
+		w.Init(&process.Context{Limits: process.NewLimits(test.memoryBytes)}, Dependencies{CatchUp: pendingCatchUp{}})
+		w.byteRate.PerSecond = float64(test.rate)
+		require.InDelta(t, test.expectedBytes, w.GetTargetBytes(), 1, "%+v", test)
+	}
+}
