@@ -163,7 +163,7 @@ func (r *Replica) HandleLateSave(entry *raft.Entry) {
 // RewindFlush makes TakeUnflushed offer every batch that the store lacks again, after a failed write.
 func (r *Replica) RewindFlush() { r.recent.flushedCount, r.recent.unflushedBytes = 0, r.recent.bytes }
 
-// TrimRecent drops the oldest batches below offset that are durable in segments.
+// TrimRecent drops the oldest batches below offset that are durable in segments, which opens no gap.
 func (r *Replica) TrimRecent(offset int64) { r.dropCovered(offset, r.localCoverage.coverage.Durable) }
 
 // TrimRecentBytes is TrimRecent for the oldest batches that fit in maxBytes.
@@ -181,6 +181,7 @@ func (r *Replica) TrimRecentBytes(maxBytes int) {
 // DropSyncedBatches is TrimRecent for a replay, which knows from the WAL that the store holds all below offset.
 func (r *Replica) DropSyncedBatches(offset int64) {
 	r.dropCovered(offset, []segment.Range{{End: offset}})
+	r.localCoverage.isStale = true
 }
 
 func (r *Replica) dropCovered(offset int64, durable []segment.Range) {
@@ -204,7 +205,6 @@ func (r *Replica) dropCovered(offset int64, durable []segment.Range) {
 	if b.batches, b.flushedCount = b.batches[count:], max(0, b.flushedCount-count); len(b.batches) == 0 {
 		b.batches = nil
 	}
-	r.localCoverage.isStale = true
 }
 
 // DetachRecent copies the batches in memory, so that a quiet group's few batches do not keep alive the
