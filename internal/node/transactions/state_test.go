@@ -1,0 +1,156 @@
+package transactions
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/replica"
+)
+
+// testState is a state with its environment. Each step also passes it through its encoding, as a new coordinator would.
+type testState struct {
+	state
+	t              *testing.T
+	lastProducerID int64
+}
+
+func (s *testState) allocateProducerID() int64 { s.lastProducerID++; return s.lastProducerID }
+
+func (*testState) allocateSerial(minSerial uint64) uint64 { return minSerial + 1 }
+
+func (*testState) getTime() int64 { return 1000 }
+
+func newTestState(t *testing.T) *testState {
+	t.Parallel()
+	s := &testState{t: t, state: state{producer: NoProducer, previous: NoProducer}}
+	require.NoError(t, s.runInit(NoProducer))
+	return s
+}
+
+func (s *testState) reload(_ bool, stepErr error) error {
+	decoded, err := decodeState("id", s.encode())
+	require.NoError(s.t, err)
+	s.state = decoded
+	return stepErr
+}
+
+func (s *testState) runInit(expected Producer) error {
+	return s.reload(s.initProducer(s, expected, 0, time.Minute))
+}
+
+func (s *testState) begin() Producer {
+	s.ended.groups = nil // the markers are written
+	require.NoError(s.t, s.reload(s.addGroups(s, "id", s.producer, []ids.Group{9, 4})))
+	return s.producer
+}
+
+func (s *testState) runEnd(producer Producer, isCommit, bumpsEpoch bool) error {
+	return s.reload(s.endTransaction(s, producer, isCommit, bumpsEpoch))
+}
+
+func TestSuccessorAbortsAndFences(t *testing.T) {
+	s := newTestState(t)
+	zombie := s.begin()
+	require.NoError(t, s.runInit(NoProducer))
+	require.Equal(t, Producer{zombie.ID, 1}, s.producer)
+	require.Equal(t, []ids.Group{4, 9}, s.ended.groups)
+	require.False(t, s.isCommit)
+	require.ErrorIs(t, s.runInit(zombie), replica.ErrFencedEpoch)
+	require.ErrorIs(t, s.runEnd(zombie, false, true), replica.ErrFencedEpoch)
+	require.ErrorIs(t, s.checkGroup(zombie, 4), replica.ErrFencedEpoch)
+	require.ErrorIs(t, s.runEnd(s.producer, false, false), nodeerr.ErrTransactionState)
+}
+
+func TestRepeatedInitBumpsTheEpochOnce(t *testing.T) {
+	s := newTestState(t)
+	first := s.producer
+	require.NoError(t, s.runInit(first))
+	second := s.begin()
+	require.NoError(t, s.runInit(first))
+	require.Equal(t, second, s.producer)
+	require.True(t, s.isOngoing())
+}
+
+func TestDelayedEndOfVersion2LeavesTheNextTransaction(t *testing.T) {
+	s := newTestState(t)
+	first := s.begin()
+	require.NoError(t, s.runEnd(first, true, true))
+	second := s.begin()
+	require.NoError(t, s.runEnd(first, true, true))
+	require.ErrorIs(t, s.runEnd(first, false, true), nodeerr.ErrTransactionState)
+	require.ErrorIs(t, s.reload(s.addGroups(s, "id", first, []ids.Group{5})), replica.ErrFencedEpoch)
+	require.True(t, s.isOngoing())
+	require.Equal(t, second, s.producer)
+}
+
+// Flink commits a recovered transaction again, with a producer that has not negotiated version 2.
+func TestCommitOfVersion2CanBeRepeatedInVersion1(t *testing.T) {
+	s := newTestState(t)
+	producer := s.begin()
+	require.NoError(t, s.runEnd(producer, true, true))
+	require.NoError(t, s.runEnd(producer, true, false))
+}
+
+func TestEndOfVersion1IsRepeatedOnlyWithItsOutcome(t *testing.T) {
+	s := newTestState(t)
+	producer := s.begin()
+	require.ErrorIs(t, s.checkGroup(producer, 5), nodeerr.ErrTransactionState)
+	require.NoError(t, s.runEnd(producer, true, false))
+	require.NoError(t, s.runEnd(producer, true, false))
+	require.ErrorIs(t, s.runEnd(producer, false, false), nodeerr.ErrTransactionState)
+	require.ErrorIs(t, s.checkGroup(producer, 4), nodeerr.ErrTransactionState)
+}
+
+func TestOutcomeWaitsForThePreviousMarkers(t *testing.T) {
+	s := newTestState(t)
+	producer := s.begin()
+	require.NoError(t, s.runEnd(producer, true, false))
+	require.NoError(t, s.reload(s.addGroups(s, "id", producer, []ids.Group{5})))
+	require.ErrorIs(t, s.runEnd(producer, false, false), ErrMarkersPending)
+	require.ErrorIs(t, s.runInit(NoProducer), ErrMarkersPending)
+	require.True(t, s.isCommit)
+}
+
+func TestProducerCanAbortButNotCommitAfterItsTimeout(t *testing.T) {
+	s := newTestState(t)
+	producer := s.begin()
+	s.abortForTimeout(s)
+	require.ErrorIs(t, s.runEnd(producer, true, true), replica.ErrFencedEpoch)
+	require.NoError(t, s.runEnd(producer, false, true))
+	require.NoError(t, s.runInit(producer))
+	require.Equal(t, Producer{producer.ID, 1}, s.producer)
+}
+
+func TestExhaustedEpochGivesANewProducerID(t *testing.T) {
+	s := newTestState(t)
+	s.producer.Epoch = math.MaxInt16 - 1
+	last := s.begin()
+	require.NoError(t, s.runEnd(last, true, true))
+	require.Equal(t, Producer{ID: last.ID + 1}, s.producer)
+	require.Equal(t, last.ID, s.ended.ProducerID)
+	require.NoError(t, s.runEnd(last, true, true))
+}
+
+func TestAnotherUserGetsANewProducerID(t *testing.T) {
+	s := newTestState(t)
+	first := s.begin()
+	require.NoError(t, s.reload(s.initProducer(s, NoProducer, 7, time.Minute)))
+	require.NotEqual(t, first.ID, s.producer.ID)
+	require.Equal(t, first.ID, s.ended.ProducerID)
+}
+
+func TestGroupsOfATransactionAreBounded(t *testing.T) {
+	s := newTestState(t)
+	groups := make([]ids.Group, MaxGroupCount+1)
+	for index := range groups {
+		groups[index] = ids.Group(index + 2)
+	}
+	require.ErrorIs(t, s.reload(s.addGroups(s, "id", s.producer, groups)), ErrTooManyGroups)
+	require.False(t, s.isOngoing())
+	require.NoError(t, s.reload(s.addGroups(s, "id", s.producer, groups[1:])))
+}
