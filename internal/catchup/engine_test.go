@@ -384,7 +384,7 @@ func TestEquallySlowSourcesAreTriedOnceAndThenRarely(t *testing.T) {
 	for _, source := range cluster.nodes[1:] {
 		source.jobTime = 600 * time.Millisecond
 	}
-	cluster.addGroup(testGroup, 24*mebibyte)
+	cluster.addGroup(testGroup, 32*mebibyte)
 	seconds := cluster.runUntilIdle().Seconds()
 	cluster.requireComplete()
 	require.Greater(t, seconds, 60.0)

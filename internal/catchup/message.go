@@ -38,7 +38,12 @@ type message struct {
 	// replicaID is the source's replica. It takes the place of blocks, which only a chunk has.
 	replicaID uint64
 	blocks    []byte
+	// splitOffset, in an offer, is the result of segment.Store.FindSplitOffset.
+	splitOffset int64
 }
+
+// splitOffsetTag is a field that may follow replicaID. Earlier releases ignore it.
+const splitOffsetTag = 1
 
 // encodeHeader returns everything but blocks, which follow it to the end of the payload.
 func (m *message) encodeHeader() []byte {
@@ -52,6 +57,9 @@ func (m *message) encodeHeader() []byte {
 	}
 	if m.replicaID != 0 {
 		writer.PutUint(m.replicaID)
+		if m.splitOffset != 0 {
+			writer.PutField(splitOffsetTag, func(field *wire.Writer) { field.PutInt(m.splitOffset) })
+		}
 	}
 	return writer.Buffer
 }
@@ -79,7 +87,12 @@ func decodeMessage(payload []byte) (message, error) {
 	if m.kind == kindChunk {
 		m.blocks = reader.Buffer
 	} else if len(reader.Buffer) > 0 {
-		m.replicaID = reader.GetUint() // further bytes are fields of a later release
+		m.replicaID = reader.GetUint()
+		for tag, field := range (&wire.Reader{Buffer: reader.Buffer}).GetFields() { // a malformed field is only a lost hint
+			if tag == splitOffsetTag {
+				m.splitOffset = field.GetInt()
+			}
+		}
 	}
 	return m, reader.Err
 }

@@ -33,6 +33,7 @@ type offer struct {
 	start       int64
 	estimate    segment.Estimate
 	streamCount int64
+	splitOffset int64 // 0 if there is none
 }
 
 // candidate is an offer with the receiver's measurement of its source.
@@ -92,7 +93,8 @@ func choosePlan(gap segment.Range, candidates []candidate, current ids.Node) (pl
 }
 
 func estimatePlan(gap segment.Range, c candidate, bytesPerOffset float64) plan {
-	bytes := c.getBytesFrom(gap.Start) + bytesPerOffset*float64(max(gap.End-c.estimate.End, 0))
+	bytes := c.getBytesFrom(gap.Start) - c.getBytesFrom(min(gap.End, c.estimate.End)) +
+		bytesPerOffset*float64(max(gap.End-c.estimate.End, 0))
 	p := plan{
 		source: c.Node, replicaID: c.ReplicaID, form: formEntries,
 		bytes: int64(min(bytes, 1<<47)), compactedEnd: c.estimate.CompactedEnd,

@@ -29,9 +29,11 @@ const (
 // NoOfferDecision is the Progress.Decision of a gap without a source.
 const NoOfferDecision = "no live member has offered the start of the gap"
 
-// backfill is the receiver's state for one group.
+// backfill is the receiver's state for one group, or for its offsets from minOffset up to the next part; see split.go.
 type backfill struct {
 	group         ids.Group
+	minOffset     int64
+	nextPart      *backfill
 	addedTime     time.Duration
 	refreshTime   time.Duration // of the next refresh
 	priority      priority
@@ -60,8 +62,8 @@ type receiver struct {
 	*environment
 	window           *window
 	backfills        []*backfill
-	backfillsByGroup map[ids.Group]*backfill
-	running          []*backfill // those with a stream, least recently requested first
+	backfillsByGroup map[ids.Group]*backfill // the first parts
+	running          []*backfill             // those with a stream, least recently requested first
 	sourceSpeeds     map[ids.Node]*sourceSpeed
 	retrialCount     int // of slow sources, in this catch-up
 	lastStreamID     uint64
@@ -120,7 +122,9 @@ func (r *receiver) addGroup(group ids.Group) {
 		b = &backfill{group: group, addedTime: r.loop.Now(), lastSource: ids.NoNode}
 		r.backfills, r.backfillsByGroup[group] = append(r.backfills, b), b
 	}
-	b.refreshTime = 0
+	for ; b != nil; b = b.nextPart {
+		b.refreshTime = 0
+	}
 }
 
 func (r *receiver) handleTick(now time.Duration) {
@@ -145,6 +149,7 @@ func (r *receiver) handleTick(now time.Duration) {
 		}
 	}
 	r.startStreams()
+	r.splitLargestGap()
 }
 
 func (b *backfill) getNextQueryTime() time.Duration {
@@ -166,13 +171,12 @@ func (r *receiver) refreshBackfill(b *backfill) {
 	if replica == nil {
 		r.setGaps(b, nil)
 	} else {
-		r.setGaps(b, b.skipUnofferedGaps(replica.GetGaps()))
+		r.setGaps(b, b.skipUnofferedGaps(b.selectOwnGaps(replica.GetGaps())))
 	}
 	if !b.hasGap() {
 		r.writeBlocks(b)
 		if b.isIdle() {
-			r.backfills = slices.DeleteFunc(r.backfills, func(other *backfill) bool { return other == b })
-			delete(r.backfillsByGroup, b.group)
+			r.removePart(b)
 		}
 		return
 	}
@@ -233,13 +237,14 @@ func (r *receiver) setGaps(b *backfill, gaps []segment.Range) {
 }
 
 func (r *receiver) handleOffer(peer ids.Node, m *message) {
-	b, replica := r.backfillsByGroup[m.group], r.host.GetReplica(m.group)
+	b, replica := r.findPart(m.group, m.offsets.Start), r.host.GetReplica(m.group)
 	if b == nil || replica == nil || !b.hasGap() {
 		return
 	}
 	b.removeOffer(peer)
 	b.offers = append(b.offers, offer{
 		Source: Source{Node: peer, ReplicaID: m.replicaID}, start: m.offsets.Start, estimate: m.estimate, streamCount: m.streamCount,
+		splitOffset: m.splitOffset,
 	})
 	if b.missingOffers--; b.missingOffers <= 0 {
 		r.updatePlan(b, replica)
@@ -294,6 +299,10 @@ func (r *receiver) getCandidates(b *backfill) []candidate {
 		}
 		o.streamCount = max(o.streamCount, ownStreamCount)
 		candidates = append(candidates, candidate{offer: o, bytesPerSecond: r.getSourceSpeed(o.Node)})
+	}
+	isBusy := func(c candidate) bool { return r.isServingOtherPart(b, c.Node) }
+	if b.stream == nil && slices.ContainsFunc(candidates, func(c candidate) bool { return !isBusy(c) && c.canServe(b.gap.Start) }) {
+		return slices.DeleteFunc(candidates, isBusy)
 	}
 	return candidates
 }

@@ -89,6 +89,9 @@ func (s *sender) handleQuery(peer ids.Node, query *message) {
 			reply.offsets.Start = part.Start // in case no source holds the start
 			reply.estimate = store.EstimateRange(reply.offsets)
 		}
+		if reply.estimate.StoredBytes >= 2*minSplitBytes {
+			reply.splitOffset = store.FindSplitOffset(segment.Range{Start: reply.offsets.Start, End: reply.estimate.End})
+		}
 		replica.ReleaseStore()
 		if heldEnd < query.offsets.End && !slices.ContainsFunc(replica.GetGaps(), func(gap segment.Range) bool {
 			return gap.Start <= heldEnd && heldEnd < gap.End

@@ -33,9 +33,14 @@ func (e *Engine) GetProgress(group ids.Group) *Progress {
 	if b == nil {
 		return nil
 	}
-	progress := &Progress{Source: ids.NoNode, Form: b.plan.form, Decision: b.plan.decision, RemainingBytes: b.getRemainingBytes()}
+	progress := &Progress{Source: ids.NoNode, Form: b.plan.form, Decision: b.plan.decision}
+	for part := b; part != nil; part = part.nextPart {
+		if progress.RemainingBytes += part.getRemainingBytes(); part.stream != nil {
+			progress.BytesPerSecond += part.meter.PerSecond
+		}
+	}
 	if b.stream != nil {
-		progress.Source, progress.BytesPerSecond = b.stream.source, b.meter.PerSecond
+		progress.Source = b.stream.source
 		progress.EstimatedSeconds = estimateSeconds(progress.RemainingBytes, progress.BytesPerSecond)
 		return progress
 	}
@@ -54,7 +59,7 @@ func (e *Engine) GetProgress(group ids.Group) *Progress {
 func (e *Engine) GetStatus() Status {
 	r := e.receiver
 	status := r.totals
-	status.GroupCount, status.InflightBytes, status.WindowBytes = len(r.backfills), r.getInflightBytes(), r.window.getBytes()
+	status.GroupCount, status.InflightBytes, status.WindowBytes = len(r.backfillsByGroup), r.getInflightBytes(), r.window.getBytes()
 	status.SentBytes, status.RemainingBytes = e.sender.sentBytes, r.getRemainingBytes()
 	if status.GroupCount > 0 {
 		status.BytesPerSecond = r.meter.PerSecond

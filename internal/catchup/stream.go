@@ -56,6 +56,7 @@ type inboundStream struct {
 	replicaID      uint64
 	id             uint64
 	end            int64
+	openTime       time.Duration
 	lastSequence   uint64
 	requests       []reservation
 	requestedBytes int64
@@ -118,7 +119,7 @@ func (r *receiver) getSourceSpeed(source ids.Node) float64 {
 
 func (r *receiver) openStream(b *backfill) {
 	r.lastStreamID++
-	b.stream = &inboundStream{source: b.plan.source, replicaID: b.plan.replicaID, id: r.lastStreamID, end: b.gap.End}
+	b.stream = &inboundStream{source: b.plan.source, replicaID: b.plan.replicaID, id: r.lastStreamID, end: b.gap.End, openTime: r.loop.Now()}
 	r.running = append(r.running, b)
 	if b.lastSource == b.plan.source {
 		return
@@ -230,8 +231,10 @@ func (r *receiver) selectStream() int {
 
 // findStream returns the backfill whose current stream m belongs to, or nil.
 func (r *receiver) findStream(peer ids.Node, m *message) *backfill {
-	if b := r.backfillsByGroup[m.group]; b != nil && b.stream != nil && b.stream.source == peer && b.stream.id == m.stream {
-		return b
+	for b := r.backfillsByGroup[m.group]; b != nil; b = b.nextPart {
+		if b.stream != nil && b.stream.source == peer && b.stream.id == m.stream {
+			return b
+		}
 	}
 	return nil
 }

@@ -144,6 +144,26 @@ func (s *Store) EstimateRange(requested Range) Estimate {
 	return estimate
 }
 
+// FindSplitOffset returns an offset near the middle of requested at which a block starts, or 0 if the middle is not held.
+// It reads nothing from disk, so the result may lie as far away as a bound of its file.
+func (s *Store) FindSplitOffset(requested Range) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	middle := requested.Start + (requested.End-requested.Start)/2
+	holder := s.getExtentAt(middle)
+	if holder == nil {
+		return 0
+	}
+	bounds := holder.Range
+	if written := holder.file.written; written.spans != nil {
+		bounds = bounds.intersect(written.getSpanRange(written.findSpan(middle)))
+	}
+	if middle-bounds.Start < bounds.End-middle {
+		return bounds.Start
+	}
+	return bounds.End
+}
+
 // EstimateAppendTime returns about when offset was appended, in Unix milliseconds, or 0 if it is not held.
 func (s *Store) EstimateAppendTime(offset int64) int64 {
 	s.mutex.Lock()
