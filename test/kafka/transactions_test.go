@@ -234,6 +234,11 @@ func BenchmarkTransactions(b *testing.B) {
 	const topic, partitionCount = "benchmark", 12
 	cluster := testcluster.Start(b, testcluster.Options{})
 	cluster.CreateTopic(api.CreateTopicRequest{Name: topic, GroupCount: partitionCount})
+	b.Run("append", func(b *testing.B) { // the cost of one commit
+		for client := cluster.NewKafkaClient(kgo.ProducerLinger(0)); b.Loop(); {
+			require.NoError(b, client.ProduceSync(b.Context(), &kgo.Record{Topic: topic, Value: make([]byte, 100)}).FirstErr())
+		}
+	})
 	for _, version := range []string{"version1", "version2"} {
 		for _, producerCount := range []int{1, 200} {
 			var clients []*kgo.Client

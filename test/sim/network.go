@@ -22,6 +22,8 @@ type network struct {
 	lossRate, duplicateRate, reorderRate float64
 	// shouldDrop, if set, selects further frames to lose.
 	shouldDrop func(route, transport.Lane) bool
+	// getExtraDelay, if set, lets later frames overtake the one that it is given.
+	getExtraDelay func(route, transport.Lane, []byte) time.Duration
 
 	frameCount, byteCount int64
 }
@@ -199,6 +201,9 @@ func (e *endpoint) Send(peer ids.Node, lane transport.Lane, parts ...[]byte) boo
 	if e.process.commandDelay > 0 && bytes.Contains(payload, []byte(`"alter_topic"`)) {
 		c.counts["command delayed"]++
 		delay += e.process.commandDelay
+	}
+	if n.getExtraDelay != nil {
+		delay += n.getExtraDelay(path, lane, payload)
 	}
 	e.deliverFrame(outgoing, lane, payload, delay)
 	return true
