@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/auth"
 	"pacelog/internal/ids"
 	"pacelog/internal/kafka/coordinator"
+	"pacelog/internal/node/transactions"
 )
 
 // These handlers check rights; the coordinator package implements the requests.
@@ -78,6 +79,12 @@ func (c *call) handleLeaveGroup(request *kmsg.LeaveGroupRequest) *kmsg.LeaveGrou
 
 func (c *call) handleOffsetCommit(request *kmsg.OffsetCommitRequest) *kmsg.OffsetCommitResponse {
 	return c.server.coordinator.CommitOffsets(c.ctx, request, c.getTopicCheck(request.Group))
+}
+
+func (c *call) handleTxnOffsetCommit(request *kmsg.TxnOffsetCommitRequest) *kmsg.TxnOffsetCommitResponse {
+	code := c.getTransactionCode(cmp.Or(c.checkTransactionalID(auth.Produce, request.TransactionalID), transactions.CheckID(request.TransactionalID)), 0)
+	checkTopic := c.getTopicCheck(request.Group)
+	return c.server.coordinator.CommitTransactionalOffsets(c.ctx, request, func(topic string) int16 { return cmp.Or(code, checkTopic(topic)) })
 }
 
 func (c *call) handleOffsetDelete(request *kmsg.OffsetDeleteRequest) *kmsg.OffsetDeleteResponse {

@@ -11,7 +11,7 @@ func (c *call) handleOffsetFetch(request *kmsg.OffsetFetchRequest) *kmsg.OffsetF
 	}
 	response := &kmsg.OffsetFetchResponse{}
 	for _, group := range removeRepeats(request.Groups, func(group kmsg.OffsetFetchRequestGroup) string { return group.Group }) {
-		topics, code := c.fetchOffsets(group.Group, group.Topics)
+		topics, code := c.fetchOffsets(group.Group, group.Topics, request.RequireStable)
 		if partitionCode := c.getOffsetPartitionCode(code); partitionCode != code {
 			topics = refuseOffsets(group.Topics, partitionCode)
 		}
@@ -20,11 +20,11 @@ func (c *call) handleOffsetFetch(request *kmsg.OffsetFetchRequest) *kmsg.OffsetF
 	return response
 }
 
-func (c *call) fetchOffsets(groupID string, topics []kmsg.OffsetFetchRequestGroupTopic) ([]kmsg.OffsetFetchResponseGroupTopic, int16) {
+func (c *call) fetchOffsets(groupID string, topics []kmsg.OffsetFetchRequestGroupTopic, requiresStable bool) ([]kmsg.OffsetFetchResponseGroupTopic, int16) {
 	if code := c.checkConsumerGroup(groupID); code != 0 {
 		return nil, code
 	}
-	results, code := c.server.coordinator.FetchOffsets(c.ctx, groupID, topics, c.getTopicCheck(groupID))
+	results, code := c.server.coordinator.FetchOffsets(c.ctx, groupID, topics, requiresStable, c.getTopicCheck(groupID))
 	for _, topic := range results {
 		// Clients retry this code only for the whole group.
 		if len(topic.Partitions) > 0 && topic.Partitions[0].ErrorCode == kerr.CoordinatorNotAvailable.Code {
@@ -52,7 +52,7 @@ func (c *call) fetchSingleGroupOffsets(request *kmsg.OffsetFetchRequest) *kmsg.O
 			requested[index] = kmsg.OffsetFetchRequestGroupTopic{Topic: topic.Topic, Partitions: topic.Partitions}
 		}
 	}
-	topics, code := c.fetchOffsets(request.Group, requested)
+	topics, code := c.fetchOffsets(request.Group, requested, request.RequireStable)
 	if code != 0 {
 		// Version 1 has no top-level code, and some clients read only the partitions' codes in any version.
 		topics = refuseOffsets(requested, c.getOffsetPartitionCode(code))

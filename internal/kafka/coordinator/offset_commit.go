@@ -25,6 +25,13 @@ type requestedCommit struct {
 // CommitOffsets stores the acceptable offsets of a request atomically, and answers once they are committed.
 // A close of the client's connection does not cancel it, because a consumer may exit after an asynchronous commit.
 func (c *Coordinator) CommitOffsets(ctx context.Context, request *kmsg.OffsetCommitRequest, checkTopic TopicCheck) *kmsg.OffsetCommitResponse {
+	return c.commitOffsets(ctx, request, nil, checkTopic)
+}
+
+// commitOffsets takes the producer from transaction, which is nil for a plain commit.
+func (c *Coordinator) commitOffsets(
+	ctx context.Context, request *kmsg.OffsetCommitRequest, transaction *kmsg.TxnOffsetCommitRequest, checkTopic TopicCheck,
+) *kmsg.OffsetCommitResponse {
 	response := &kmsg.OffsetCommitResponse{Topics: make([]kmsg.OffsetCommitResponseTopic, len(request.Topics))}
 	var commits []requestedCommit
 	for topicIndex, topic := range request.Topics {
@@ -51,7 +58,7 @@ func (c *Coordinator) CommitOffsets(ctx context.Context, request *kmsg.OffsetCom
 		}
 	}
 	if len(commits) > 0 {
-		code := c.commit(ctx, request, commits)
+		code := c.commit(ctx, request, transaction, commits)
 		for _, requested := range commits {
 			*requested.code = cmp.Or(*requested.code, code)
 		}
@@ -82,7 +89,7 @@ func (s *shard) resolveCommits(commits []requestedCommit, confirmation node.Topi
 	return offsets
 }
 
-func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequest, commits []requestedCommit) int16 {
+func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequest, transaction *kmsg.TxnOffsetCommitRequest, commits []requestedCommit) int16 {
 	requestedKeys := make([]topicPartition, len(commits))
 	for index, requested := range commits {
 		requestedKeys[index] = requested.key
@@ -109,10 +116,18 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	addedBytes := 0
 	keys, records := slices.Collect(maps.Keys(offsets)), make([]batch.Record, len(offsets))
 	for index, key := range keys {
-		addedBytes += countOffsetBytes(key, offsets[key]) - g.getOffsetBytes(key)
+		addedBytes += countOffsetBytes(key, offsets[key])
+		if transaction == nil { // otherwise the old offset stays until the marker
+			addedBytes -= g.getOffsetBytes(key)
+		}
 		records[index] = encodeOffset(g.id, key, offsets[key])
 	}
-	if code = g.checkCommitter(request); code == 0 && !g.hasRoom(addedBytes) {
+	if transaction != nil {
+		code = g.checkTransactionalCommitter(request)
+	} else {
+		code = g.checkCommitter(request)
+	}
+	if code == 0 && !g.hasRoom(addedBytes) {
 		code = kerr.InvalidCommitOffsetSize.Code
 	}
 	if code != 0 {
@@ -124,13 +139,18 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	if !isClockConfirmed && g.state == stateEmpty && !g.stateTime.Equal(unknownTime) {
 		g.renewEmptyState()
 	}
-	codes := g.write(records, func(code int16) {
-		if code == 0 {
-			for index, key := range keys {
-				g.setOffset(key, offsets[key], records[index].Offset)
+	var codes <-chan int16
+	if transaction != nil {
+		codes = g.writeTransactional(transaction, offsets, records)
+	} else {
+		codes = g.write(records, func(code int16) {
+			if code == 0 {
+				for index, key := range keys {
+					g.setOffsetIfNewer(key, offsets[key], records[index].Offset)
+				}
 			}
-		}
-	})
+		})
+	}
 	s.mutex.Unlock()
 	write.release()
 	return s.awaitWrite(ctx, codes)

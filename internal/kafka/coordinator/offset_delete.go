@@ -59,6 +59,8 @@ func (c *Coordinator) DeleteOffsets(
 				result.ErrorCode = partitionCode
 			case subscribedTopics[topic.Topic]:
 				result.ErrorCode = kerr.GroupSubscribedToTopic.Code
+			case g.unstableCounts[key] > 0:
+				response.ErrorCode = kerr.CoordinatorLoadInProgress.Code // retriable, until the transaction has ended
 			case g.getOffsetBytes(key) > 0:
 				keys = append(keys, key)
 			}
@@ -66,7 +68,7 @@ func (c *Coordinator) DeleteOffsets(
 		}
 		response.Topics = append(response.Topics, results)
 	}
-	if len(keys) == 0 {
+	if len(keys) == 0 || response.ErrorCode != 0 {
 		s.mutex.Unlock()
 		return response
 	}

@@ -11,9 +11,10 @@ import (
 )
 
 // FetchOffsets returns a consumer group's committed offsets, reflecting every acknowledged commit. Nil
-// topics select all those that pass checkTopic. With an error code, the result is nil.
+// topics select all those that pass checkTopic. With an error code, the result is nil. With requiresStable, an offset that
+// an open transaction may replace gets UNSTABLE_OFFSET_COMMIT.
 func (c *Coordinator) FetchOffsets(
-	ctx context.Context, groupID string, topics []kmsg.OffsetFetchRequestGroupTopic, checkTopic TopicCheck,
+	ctx context.Context, groupID string, topics []kmsg.OffsetFetchRequestGroupTopic, requiresStable bool, checkTopic TopicCheck,
 ) ([]kmsg.OffsetFetchResponseGroupTopic, int16) {
 	s, code := c.lockShard(ctx, groupID)
 	if code != 0 {
@@ -23,6 +24,10 @@ func (c *Coordinator) FetchOffsets(
 	// After a grant between the two checks, an offset that selectOffsets dropped would look uncommitted.
 	checkTopic = memoizeDenials(checkTopic)
 	offsets := s.groups[groupID].selectOffsets(topics, checkTopic)
+	var unstableCounts map[topicPartition]int
+	if g := s.groups[groupID]; g != nil && requiresStable {
+		unstableCounts = maps.Clone(g.unstableCounts)
+	}
 	s.mutex.Unlock()
 	if code == 0 {
 		code = s.dropStaleOffsets(ctx, offsets)
@@ -37,6 +42,11 @@ func (c *Coordinator) FetchOffsets(
 		return nil, code
 	}
 	if topics == nil {
+		for key := range unstableCounts {
+			if checkTopic(key.topic) == 0 {
+				offsets[key] = committedOffset{} // only listed
+			}
+		}
 		for _, key := range slices.SortedFunc(maps.Keys(offsets), compareTopicPartitions) {
 			if len(topics) == 0 || topics[len(topics)-1].Topic != key.topic {
 				topics = append(topics, kmsg.OffsetFetchRequestGroupTopic{Topic: key.topic})
@@ -57,14 +67,18 @@ func (c *Coordinator) FetchOffsets(
 			}
 			isListed[key] = true
 			offset, exists := offsets[key]
-			if !exists || topicCode != 0 {
+			code := topicCode
+			if code == 0 && unstableCounts[key] > 0 {
+				code = kerr.UnstableOffsetCommit.Code
+			}
+			if !exists || code != 0 {
 				offset = committedOffset{offset: -1, leaderEpoch: -1}
 			} else if offset.leaderEpoch > 0 && uint64(offset.leaderEpoch) > c.node.GetGroupView(offset.logGroup).Term {
 				// The epoch may be from a deleted topic of this name. Java would ignore all Metadata with a lower one.
 				offset.leaderEpoch = -1
 			}
 			results[index].Partitions = append(results[index].Partitions, kmsg.OffsetFetchResponseGroupTopicPartition{
-				Partition: partition, Offset: offset.offset, LeaderEpoch: offset.leaderEpoch, Metadata: &offset.metadata, ErrorCode: topicCode,
+				Partition: partition, Offset: offset.offset, LeaderEpoch: offset.leaderEpoch, Metadata: &offset.metadata, ErrorCode: code,
 			})
 		}
 	}

@@ -47,7 +47,7 @@ func (s *shard) loadMetadata(ctx context.Context, offsets map[topicPartition]com
 			continue
 		}
 		readContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		_, err := s.readRecords(readContext, recordOffset, metadataReadBytes, copyMetadata)
+		err := s.readRecords(readContext, recordOffset, metadataReadBytes, copyMetadata)
 		cancel()
 		// Compaction removes the record if a commit has replaced it meanwhile. The client's retry reads that one.
 		if _, isMissing := missingKeys[recordOffset]; isMissing || err != nil {

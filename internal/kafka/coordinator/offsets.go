@@ -45,10 +45,23 @@ func (g *group) getOffsetBytes(key topicPartition) int {
 	return 0
 }
 
-func (g *group) setOffset(key topicPartition, offset committedOffset, recordOffset int64) {
-	if offset.recordOffset = recordOffset; len(offset.metadata) > maxResidentMetadataBytes {
-		offset.metadata, offset.evictedBytes = "", int32(len(offset.metadata))
+func (o committedOffset) evictLargeMetadata() committedOffset {
+	if len(o.metadata) > maxResidentMetadataBytes {
+		o.metadata, o.evictedBytes = "", int32(len(o.metadata))
 	}
+	return o
+}
+
+// setOffsetIfNewer lets the later record win, as in compaction, although a transaction's offsets take effect at its marker.
+func (g *group) setOffsetIfNewer(key topicPartition, offset committedOffset, recordOffset int64) {
+	if recordOffset >= g.offsets[key].recordOffset {
+		g.setOffset(key, offset, recordOffset)
+	}
+}
+
+func (g *group) setOffset(key topicPartition, offset committedOffset, recordOffset int64) {
+	offset = offset.evictLargeMetadata()
+	offset.recordOffset = recordOffset
 	g.addBytes(countOffsetBytes(key, offset) - g.getOffsetBytes(key))
 	g.offsets[key] = offset
 }
@@ -66,9 +79,11 @@ func (g *group) encodeOffsetTombstones(keys []topicPartition) []batch.Record {
 	return records
 }
 
+// writeOffsetDeletion requires that no offset of keys is unstable.
 func (g *group) writeOffsetDeletion(keys []topicPartition) <-chan int16 {
+	g.pendingDeletionCount++
 	return g.write(g.encodeOffsetTombstones(keys), func(code int16) {
-		if code == 0 {
+		if g.pendingDeletionCount--; code == 0 {
 			for _, key := range keys {
 				g.deleteOffset(key)
 			}

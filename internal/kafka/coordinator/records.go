@@ -107,25 +107,35 @@ func (s *shard) replayRecord(record *batch.Record) error {
 }
 
 func (s *shard) replayOffset(record *batch.Record) error {
+	g, key, offset, err := s.decodeOffset(record)
+	switch {
+	case err != nil:
+	case record.Value == nil:
+		g.deleteOffset(key)
+	default:
+		g.setOffset(key, offset, record.Offset)
+	}
+	return err
+}
+
+// decodeOffset returns the zero offset for a tombstone.
+func (s *shard) decodeOffset(record *batch.Record) (g *group, partition topicPartition, offset committedOffset, err error) {
 	var key kmsg.OffsetCommitKey
-	if err := key.ReadFrom(record.Key); err != nil {
-		return err
-	}
-	g := s.ensureGroup(key.Group)
-	if record.Value == nil {
-		g.deleteOffset(topicPartition{key.Topic, key.Partition})
-		return nil
-	}
 	var value kmsg.OffsetCommitValue
-	if err := value.ReadFrom(record.Value); err != nil {
-		return err
+	if err = key.ReadFrom(record.Key); err == nil && record.Value != nil {
+		err = value.ReadFrom(record.Value)
+		offset = committedOffset{
+			offset: value.Offset, leaderEpoch: value.LeaderEpoch, metadata: value.Metadata, commitMillis: value.CommitTimestamp,
+			logGroup: getLogGroupTag(&value.UnknownTags), recordOffset: record.Offset,
+		}
+		if err == nil && offset.logGroup == 0 {
+			err = errors.New("committed offset names no log group")
+		}
 	}
-	offset := committedOffset{offset: value.Offset, leaderEpoch: value.LeaderEpoch, metadata: value.Metadata, commitMillis: value.CommitTimestamp}
-	if offset.logGroup = getLogGroupTag(&value.UnknownTags); offset.logGroup == 0 {
-		return errors.New("committed offset names no log group")
+	if err != nil {
+		return nil, partition, offset, err
 	}
-	g.setOffset(topicPartition{key.Topic, key.Partition}, offset, record.Offset)
-	return nil
+	return s.ensureGroup(key.Group), topicPartition{key.Topic, key.Partition}, offset, nil
 }
 
 // decodeState copies each subscription and assignment, so that none keeps the others in memory.

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -34,12 +33,14 @@ type shard struct {
 	// subscriptionRead admits one loadSubscriptions at a time.
 	subscriptionRead chan struct{}
 
-	mutex      sync.Mutex
-	isLoaded   bool
-	groups     map[string]*group
-	usedBytes  int
-	sweepTime  time.Time // when the latest sweep began
-	sweepQueue []string  // the consumer groups that it has yet to visit
+	mutex        sync.Mutex
+	isLoaded     bool
+	groups       map[string]*group
+	usedBytes    int
+	knownLogEnd  int64 // the log is at least this long
+	transactions openTransactions
+	sweepTime    time.Time // when the latest sweep began
+	sweepQueue   []string  // the consumer groups that it has yet to visit
 }
 
 func newShard(n Node, logger *slog.Logger, logGroup ids.Group, writes termWrites) *shard {
@@ -87,8 +88,11 @@ func (s *shard) confirmTerm(ctx context.Context) (node.Position, error) {
 // every write that any coordinator acknowledged before the call. It holds the mutex again in any case.
 func (s *shard) relockAfterConfirming(ctx context.Context) int16 {
 	s.mutex.Unlock()
-	_, err := s.confirmTerm(ctx)
+	position, err := s.confirmTerm(ctx)
 	s.mutex.Lock()
+	if code := s.awaitMarkers(ctx, position.LogEnd); code != 0 {
+		return code
+	}
 	if err != nil || s.ctx.Err() != nil {
 		return kerr.NotCoordinator.Code
 	}
@@ -99,6 +103,7 @@ func (s *shard) relockAfterConfirming(ctx context.Context) int16 {
 func isMembershipRefusal(code int16) bool {
 	switch code {
 	case kerr.FencedInstanceID.Code, kerr.UnknownMemberID.Code, kerr.IllegalGeneration.Code,
+		kerr.FencedMemberEpoch.Code, kerr.StaleMemberEpoch.Code, kerr.UnreleasedInstanceID.Code, kerr.GroupIDNotFound.Code,
 		kerr.InconsistentGroupProtocol.Code, kerr.GroupMaxSizeReached.Code, kerr.InvalidCommitOffsetSize.Code:
 		return true
 	}
@@ -147,62 +152,8 @@ func (s *shard) load() {
 		g.removeIfUnused()
 	}
 	s.isLoaded = true
+	s.startMarkerReader()
 	close(s.loaded)
-}
-
-func (s *shard) readLog() error {
-	if err := s.settleEarlierWrites(); err != nil {
-		return err
-	}
-	position, err := s.confirmTerm(s.ctx)
-	if err != nil {
-		return err
-	}
-	// Nothing else reads these before isLoaded is set.
-	s.groups, s.usedBytes = map[string]*group{}, 0
-	const readBytes = 1 << 20
-	for offset := position.LogStart; offset < position.LogEnd && err == nil; {
-		offset, err = s.readRecords(s.ctx, offset, readBytes, s.replayRecord)
-	}
-	return err
-}
-
-// readRecords visits about maxBytes of records from offset on, and returns the offset at which to continue.
-func (s *shard) readRecords(ctx context.Context, offset int64, maxBytes int, visit func(*batch.Record) error) (int64, error) {
-	groups := []node.GroupRead{{Group: s.logGroup, Offset: offset, MaxBytes: maxBytes, Term: int64(s.term)}}
-	if _, err := node.Await(ctx, func(done func(struct{})) {
-		s.node.Read(&node.ReadRequest{
-			Groups: groups, Consistency: node.Linearizable, MinBytes: 1, MaxBytes: maxBytes, MaxWait: tickInterval,
-			Done: func() { done(struct{}{}) },
-		})
-	}); err != nil {
-		return 0, err
-	}
-	if groups[0].Err != nil {
-		return 0, groups[0].Err
-	}
-	for _, chunk := range groups[0].Chunks {
-		if err := visitChunk(chunk, offset, visit); err != nil {
-			return 0, fmt.Errorf("%w at or after offset %d: %w", errBadRecord, offset, err)
-		}
-	}
-	return max(offset, groups[0].NextOffset), nil
-}
-
-func visitChunk(chunk []byte, firstOffset int64, visit func(*batch.Record) error) error {
-	for b := range batch.Split(chunk) {
-		var visitErr error
-		err := b.VisitRecords(func(record *batch.Record) bool {
-			if record.Offset >= firstOffset {
-				visitErr = visit(record)
-			}
-			return visitErr == nil
-		})
-		if err := errors.Join(err, visitErr); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // write appends a consumer group's records atomically; the caller holds the mutex. Unless the shard closes
@@ -226,23 +177,13 @@ func (g *group) write(records []batch.Record, finish func(code int16)) <-chan in
 	go func() {
 		defer close(thisWrite)
 		result := <-results
-		err := result.Err
 		<-previousWrite
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if errors.Is(err, node.ErrOutcomeUnknown) {
-			s.hasUnknownOutcome.Store(true)
-			s.cancel() // memory may differ from the log
-		}
-		if s.ctx.Err() != nil {
+		if !s.recordOutcome(result) {
 			return
 		}
-		var code int16
-		if errors.Is(err, node.ErrNotLeader) {
-			code = kerr.NotCoordinator.Code
-		} else if err != nil {
-			code = kerr.CoordinatorNotAvailable.Code
-		}
+		code := getWriteCode(result.Err)
 		for index := range records {
 			records[index].Offset = result.BaseOffset + int64(index)
 		}
@@ -251,6 +192,27 @@ func (g *group) write(records []batch.Record, finish func(code int16)) <-chan in
 		codes <- code
 	}()
 	return codes
+}
+
+// recordOutcome notes the result of an append, and reports whether the shard is still open. It requires the mutex.
+func (s *shard) recordOutcome(result node.AppendResult) bool {
+	if result.Err == nil {
+		s.knownLogEnd = max(s.knownLogEnd, result.BaseOffset)
+	} else if errors.Is(result.Err, node.ErrOutcomeUnknown) {
+		s.hasUnknownOutcome.Store(true)
+		s.cancel() // memory may differ from the log
+	}
+	return s.ctx.Err() == nil
+}
+
+func getWriteCode(err error) int16 {
+	switch {
+	case err == nil:
+		return 0
+	case errors.Is(err, node.ErrNotLeader):
+		return kerr.NotCoordinator.Code
+	}
+	return kerr.CoordinatorNotAvailable.Code
 }
 
 // awaitWrite returns the code of a write. The caller does not hold the mutex.

@@ -96,7 +96,7 @@ func (g *group) loadSubscriptions(ctx context.Context) (evict func(), code int16
 // readSubscriptions returns nil if the record cannot be read. Compaction removes it only once a later one has committed.
 func (s *shard) readSubscriptions(ctx context.Context, recordOffset int64) (storedByMember map[string]kmsg.GroupMetadataValueMember) {
 	var value kmsg.GroupMetadataValue
-	if _, err := s.readRecords(ctx, recordOffset, 1, func(record *batch.Record) (err error) {
+	if err := s.readRecords(ctx, recordOffset, 1, func(record *batch.Record) (err error) {
 		if record.Offset == recordOffset {
 			value, err = decodeState(record)
 		}

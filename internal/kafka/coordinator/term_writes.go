@@ -12,21 +12,26 @@ import (
 // termWrites tracks a node's writes to one log group in one term. A shard inherits it from a predecessor of the same
 // term, whose writes no election has fenced.
 type termWrites struct {
-	term              uint64
-	lastWrite         chan struct{} // closed once every write so far has its result, and is applied unless its shard has closed
-	hasUnknownOutcome *atomic.Bool  // a write has timed out, and may still commit
+	term      uint64
+	lastWrite chan struct{} // closed once every write so far has its result, and is applied unless its shard has closed
+	// lastTransactionalWrite is the same for transactional writes, which may wait for another node and must delay no other.
+	lastTransactionalWrite chan struct{}
+	hasUnknownOutcome      *atomic.Bool // a write has timed out, and may still commit
 }
 
 func newTermWrites(term uint64) termWrites {
 	writes := termWrites{term: term, lastWrite: make(chan struct{}), hasUnknownOutcome: new(atomic.Bool)}
 	close(writes.lastWrite)
+	writes.lastTransactionalWrite = writes.lastWrite
 	return writes
 }
 
 // settleEarlierWrites returns nil once no write of a predecessor can commit later.
 func (s *shard) settleEarlierWrites() error {
-	if _, isDone := await(s.ctx, s, s.lastWrite); !isDone {
-		return s.ctx.Err()
+	for _, lastWrite := range []chan struct{}{s.lastWrite, s.lastTransactionalWrite} {
+		if _, isDone := await(s.ctx, s, lastWrite); !isDone {
+			return s.ctx.Err()
+		}
 	}
 	if !s.hasUnknownOutcome.Load() {
 		return nil

@@ -1,0 +1,145 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/node"
+	"pacelog/internal/replica"
+)
+
+// minJoiningCommitVersion is the first version of TxnOffsetCommit that needs no AddOffsetsToTxn (KIP-890).
+const minJoiningCommitVersion = 5
+
+// CommitTransactionalOffsets adds the acceptable offsets of a request to its transaction. They replace the committed
+// offsets when the transaction's commit marker reaches the log. The node fences the producer's epoch at the append.
+func (c *Coordinator) CommitTransactionalOffsets(ctx context.Context, request *kmsg.TxnOffsetCommitRequest, checkTopic TopicCheck) *kmsg.TxnOffsetCommitResponse {
+	plain := &kmsg.OffsetCommitRequest{Group: request.Group, Generation: request.Generation, MemberID: request.MemberID, InstanceID: request.InstanceID}
+	for _, topic := range request.Topics {
+		converted := kmsg.OffsetCommitRequestTopic{Topic: topic.Topic}
+		for _, partition := range topic.Partitions {
+			converted.Partitions = append(converted.Partitions, kmsg.OffsetCommitRequestTopicPartition{
+				Partition: partition.Partition, Offset: partition.Offset, LeaderEpoch: partition.LeaderEpoch, Metadata: partition.Metadata,
+			})
+		}
+		plain.Topics = append(plain.Topics, converted)
+	}
+	response := &kmsg.TxnOffsetCommitResponse{}
+	for _, topic := range c.commitOffsets(ctx, plain, request, checkTopic).Topics {
+		converted := kmsg.TxnOffsetCommitResponseTopic{Topic: topic.Topic}
+		for _, partition := range topic.Partitions {
+			converted.Partitions = append(converted.Partitions, kmsg.TxnOffsetCommitResponseTopicPartition(partition))
+		}
+		response.Topics = append(response.Topics, converted)
+	}
+	return response
+}
+
+// checkTransactionalCommitter fences a producer whose consumer has lost its partitions (KIP-447). A request without a
+// member, as every request below version 3, relies on the producer's epoch alone.
+func (g *group) checkTransactionalCommitter(request *kmsg.OffsetCommitRequest) int16 {
+	switch {
+	case g.state == stateDead || g.pendingDeletionCount > 0:
+		return kerr.CoordinatorLoadInProgress.Code
+	case request.Generation < 0 && request.MemberID == "":
+		return 0
+	}
+	// A producer does not expect the other two codes. Its member still has its partitions during a rebalance.
+	switch code := g.checkCommitter(request); code {
+	case kerr.RebalanceInProgress.Code:
+		return 0
+	case kerr.StaleMemberEpoch.Code:
+		return kerr.IllegalGeneration.Code
+	default:
+		return code
+	}
+}
+
+// addUnstableOffset counts, for delta 1 or -1, a transactional write or record that may still replace the offset of key.
+func (g *group) addUnstableOffset(key topicPartition, offset committedOffset, delta int) {
+	if g.unstableCounts == nil {
+		g.unstableCounts = map[topicPartition]int{}
+	}
+	if g.unstableCounts[key] += delta; g.unstableCounts[key] == 0 {
+		delete(g.unstableCounts, key)
+	}
+	g.pendingWriteCount += delta
+	g.addBytes(delta * countOffsetBytes(key, offset))
+}
+
+// writeTransactional appends the records of offsets to a transaction; the caller holds the mutex. The offsets are unstable
+// from now on: the append may wait for the transaction's coordinator while a rebalance gives their partitions away.
+func (g *group) writeTransactional(request *kmsg.TxnOffsetCommitRequest, offsets map[topicPartition]committedOffset, records []batch.Record) <-chan int16 {
+	s := g.shard
+	for index := range records {
+		records[index].Timestamp = time.Now().UnixMilli()
+	}
+	for key, offset := range offsets {
+		g.addUnstableOffset(key, offset, 1)
+	}
+	write := &transactionalWrite{release: func() {
+		for key, offset := range offsets {
+			g.addUnstableOffset(key, offset, -1)
+		}
+	}}
+	s.transactions.unreadWrites = append(s.transactions.unreadWrites, write)
+	s.startMarkerReader()
+	results, codes := make(chan node.AppendResult, 1), make(chan int16, 1)
+	previousWrite, thisWrite := s.lastTransactionalWrite, make(chan struct{})
+	s.lastTransactionalWrite = thisWrite
+	s.node.Append(&node.AppendRequest{
+		Group: s.logGroup, Batch: batch.BuildTransactional(records, request.ProducerID, request.ProducerEpoch),
+		TransactionalID: request.TransactionalID, JoinsTransaction: request.Version >= minJoiningCommitVersion,
+		RequiredTerm: s.term, Timeout: appendTimeout, Done: func(result node.AppendResult) { results <- result },
+	})
+	go func() {
+		defer close(thisWrite)
+		result := <-results
+		s.mutex.Lock()
+		if s.recordOutcome(result) {
+			if write.isDone = true; result.Err == nil {
+				write.endOffset = result.BaseOffset + int64(len(offsets))
+			}
+			s.releaseReadWrites()
+			codes <- getTransactionalWriteCode(result.Err)
+		}
+		s.mutex.Unlock()
+		<-previousWrite
+	}()
+	return codes
+}
+
+// transactionalWrite keeps offsets unstable until the marker reader has read their records, or the append has failed.
+type transactionalWrite struct {
+	isDone    bool
+	endOffset int64 // 0 if nothing was written
+	release   func()
+}
+
+func (s *shard) releaseReadWrites() {
+	s.transactions.unreadWrites = slices.DeleteFunc(s.transactions.unreadWrites, func(write *transactionalWrite) bool {
+		isRead := write.isDone && write.endOffset <= s.transactions.readOffset
+		if isRead {
+			write.release()
+		}
+		return isRead
+	})
+}
+
+func getTransactionalWriteCode(err error) int16 {
+	switch {
+	case errors.Is(err, replica.ErrFencedEpoch):
+		return kerr.InvalidProducerEpoch.Code
+	case errors.Is(err, node.ErrTransactionState):
+		return kerr.InvalidTxnState.Code
+	case errors.Is(err, node.ErrUnknownTransactionalID):
+		return kerr.InvalidProducerIDMapping.Code
+	}
+	return getWriteCode(err)
+}
