@@ -226,7 +226,10 @@ func (c *connection) startTLS() error {
 	c.server.handshakeCount.Add(1)
 	c.server.cpuSlots <- struct{}{}
 	c.server.handshakeCount.Add(-1)
-	err := stream.Handshake()
+	err := io.EOF
+	if !c.socket.isClosedByClient() { // it may have given up during that wait
+		err = stream.Handshake()
+	}
 	<-c.server.cpuSlots
 	c.socket.cpuSlots = nil
 	switch {
@@ -294,7 +297,7 @@ func (c *connection) serveRequest() error {
 	if c.hasRequestMemory = reserved != nil; c.hasRequestMemory {
 		defer reserved.Release()
 	}
-	if getKey(frame) != kmsg.Fetch || !c.responses.isEmpty() {
+	if key := getKey(frame); key != kmsg.Fetch && key != kmsg.ApiVersions || !c.responses.isEmpty() {
 		c.prepareToBlock()
 		c.beginServerWait()
 		c.responses.waitUntilEmpty()

@@ -93,7 +93,10 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer context.AfterFunc(s.ctx, func() { listener.Close() })()
 	for {
 		conn, err := listener.Accept()
-		if err == nil {
+		if err == nil && isHandshakeAbandoned(conn.(*net.TCPConn)) {
+			s.metrics.countClose(closeTimedOut)
+			resetConnection(conn.(*net.TCPConn))
+		} else if err == nil {
 			err = s.startConnection(conn.(*net.TCPConn))
 		}
 		switch {

@@ -1,9 +1,15 @@
 package kafka
 
-import "pacelog/internal/loop"
+import (
+	"net"
+
+	"pacelog/internal/loop"
+)
 
 // hasQueuedPackets finds none, because macOS does not report them.
 func hasQueuedPackets(*loop.Socket) bool { return false }
 
 // isOutputAcknowledged assumes the worst, so every close stays orderly on macOS.
 func isOutputAcknowledged(*loop.Socket) bool { return false }
+
+func isHandshakeAbandoned(*net.TCPConn) bool { return false }

@@ -1,8 +1,11 @@
 package kafka
 
 import (
+	"encoding/binary"
+	"net"
 	"unsafe"
 
+	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sys/unix"
 
 	"pacelog/internal/loop"
@@ -27,4 +30,28 @@ func isOutputAcknowledged(socket *loop.Socket) (isAcknowledged bool) {
 		isAcknowledged = err == nil && byteCount == 0
 	})
 	return isAcknowledged
+}
+
+// abandonedHandshakeMillis is the wait in the listener's queue after which a close is no half-close.
+const abandonedHandshakeMillis = 500
+
+// isHandshakeAbandoned reports that a client has sent nothing but ApiVersions, and has given up before conn was accepted.
+// A node that answered such connections would stay too far behind to reach one whose client still waits.
+func isHandshakeAbandoned(conn *net.TCPConn) (isAbandoned bool) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return false
+	}
+	_ = raw.Control(func(descriptor uintptr) { // a closed socket yields false
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil || info.State == unix.BPF_TCP_ESTABLISHED || info.Last_data_recv < abandonedHandshakeMillis {
+			return
+		}
+		const sizeBytes = 4
+		var input [256]byte
+		byteCount, _, _ := unix.Recvfrom(int(descriptor), input[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		isAbandoned = byteCount >= sizeBytes+minHeaderBytes && byteCount < len(input) &&
+			int(binary.BigEndian.Uint32(input[:])) == byteCount-sizeBytes && getKey(input[sizeBytes:]) == kmsg.ApiVersions
+	})
+	return isAbandoned
 }

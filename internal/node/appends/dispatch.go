@@ -38,6 +38,8 @@ func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
 	g := request.group
 	followsDispatched := s.hasDispatchedAppends(g)
 	switch {
+	case !hasTurn && request.awaitsOnlyItsTurn():
+		return request.deferOrRefuse(appendQueued)
 	case !followsDispatched && !(hasTurn && s.UsesShards && g.ID != ids.MetadataGroup && request.isPlain()):
 	case !hasTurn:
 		return request.deferOrRefuse(appendQueued)

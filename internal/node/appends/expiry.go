@@ -15,7 +15,9 @@ const (
 	overdueCheckInterval = 100 * time.Millisecond
 	// maxRetryDelay bounds Result.RetryDelay. A paused franz-go sends no other request to the node either, and no client
 	// notices a leader change meanwhile.
-	maxRetryDelay = 5 * time.Second
+	maxRetryDelay = 15 * time.Second
+	// maxCheckCount bounds the flows that one batch checks, so that commits do not wait behind a wave of refusals.
+	maxCheckCount = 256
 )
 
 // scheduleCheck follows each change of the first append of f.
@@ -29,7 +31,11 @@ func (s *Service) scheduleCheck(f *flow) {
 
 // checkDueFlows refuses the appends that have waited for as long as they may, and visits no flow before it is due.
 func (s *Service) checkDueFlows() {
-	for first := s.checks.GetFirst(); first != nil && first.GetKey() <= int64(s.Now()); first = s.checks.GetFirst() {
+	for range maxCheckCount {
+		first := s.checks.GetFirst()
+		if first == nil || first.GetKey() > int64(s.Now()) {
+			return
+		}
 		f := first.Value
 		if delay := s.Now() - f.requests[0].arrivalTime; delay >= f.requests[0].getMaxDelay() {
 			s.advanceFlow(f, false)
@@ -38,12 +44,19 @@ func (s *Service) checkDueFlows() {
 			s.scheduleCheck(f)
 		}
 	}
+	s.scheduleWakeup(time.Millisecond)
+}
+
+// awaitsOnlyItsTurn reports that an attempt without a turn would most likely repeat an earlier result. That spares a
+// backlog two lookups of its producer for each refusal. The attempt with its turn still checks everything.
+func (r *Request) awaitsOnlyItsTurn() bool {
+	return (r.firstAttemptTime != 0 || r.wasQueued) && r.service.canProposeHere(r)
 }
 
 // refuseExpired answers an append whose turn has not come in time. Its retry keeps its age, and is told when to return.
 func (s *Service) refuseExpired(request *Request) {
 	request.Stream.keepFirstAttemptTime(request.Group, request.getFirstAttemptTime())
-	request.retryDelay = s.retries.addRetry(request, s.Now(), s.Admission.GetDrainRate(), s.GetQueueDelay())
+	request.retryDelay = s.retries.addRetry(request, s.Now(), s.Admission.GetDrainRate())
 	request.refuseForLoad(nodeerr.ErrOverloaded)
 }
 
@@ -58,17 +71,20 @@ type retrySchedule struct {
 	endTime time.Duration
 }
 
-// addRetry returns how long the client of request should pause. drainRate is in bytes per second. queueDelay, the age of
-// the overload, limits the pause, so that a short stall is not taken for a low capacity.
-func (s *retrySchedule) addRetry(request *Request, now time.Duration, drainRate float64, queueDelay time.Duration) time.Duration {
+// isActive reports that the node is overloaded as a whole, so that a blocked group's retries should wait too.
+func (s *retrySchedule) isActive(now time.Duration) bool { return now < s.endTime }
+
+// addRetry returns how long the client of request should pause. drainRate is in bytes per second. The age of the
+// append limits the pause, so that a short stall is not taken for a low capacity.
+func (s *retrySchedule) addRetry(request *Request, now time.Duration, drainRate float64) time.Duration {
 	stream := request.Stream
 	if stream == nil {
 		return 0 // only a connection can be paused
 	}
-	maxDelay := min(queueDelay/2, maxRetryDelay)
+	maxDelay := min((now-request.getFirstAttemptTime())/2, maxRetryDelay)
 	delay := min(max(s.endTime-now, 0), maxDelay)
 	serviceSeconds := min(float64(request.getCost())/max(drainRate, 1), maxDelay.Seconds())
-	s.endTime = now + delay + time.Duration(serviceSeconds*float64(time.Second))
+	s.endTime = min(max(s.endTime, now)+time.Duration(serviceSeconds*float64(time.Second)), now+maxRetryDelay)
 	// All appends that were in flight share one pause, or a connection would wait for its own bytes.
 	if request.arrivalTime > stream.pauseStart {
 		stream.pauseStart, stream.pauseEnd = now, now+delay

@@ -94,6 +94,7 @@ func (s *Service) deleteFlow(f *flow) {
 // placeFlow queues or parks f, by the outcome of its first append.
 func (s *Service) placeFlow(f *flow, outcome attemptOutcome) {
 	f.isLoading = outcome == appendLoading
+	f.requests[0].wasQueued = outcome == appendQueued
 	s.scheduleCheck(f)
 	switch first, isQueued := f.requests[0], f.turn.IsQueued(); {
 	case outcome == appendQueued && !isQueued && first.firstAttemptTime != 0:

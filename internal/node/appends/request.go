@@ -62,6 +62,7 @@ type Request struct {
 	join                    *joinAttempt        // the latest that was started
 	isResend                bool                // see replica.Proposal
 	isResendOnAnyConnection bool                // by Service.forgottenProducers
+	wasQueued               bool                // an attempt has lacked only its turn
 	awaitsCommit            bool                // of the earlier attempt that it repeats
 }
 

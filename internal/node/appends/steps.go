@@ -70,6 +70,7 @@ func (s *Service) StartAppend(request *Request) {
 	request.arrivalTime, request.proposeTime = s.Now(), 0
 	request.loadStartTime, request.comparison, request.join = 0, nil, nil
 	request.firstAttemptTime, request.retryDelay = request.Stream.takeFirstAttemptTime(request.Group), 0
+	request.wasQueued = false
 	request.isResend = request.getRefusals().recordArrival(request)
 	request.isResendOnAnyConnection = s.forgottenProducers.recordArrival(request)
 	if g == nil {
@@ -239,7 +240,7 @@ func (r *Request) deferOrRefuse(reason attemptOutcome) attemptOutcome {
 	if r.service.Now()-r.arrivalTime < maxDelay {
 		return reason
 	}
-	if reason == appendQueued {
+	if reason == appendQueued || reason == appendBlocked && r.service.retries.isActive(r.service.Now()) {
 		return appendExpired
 	}
 	r.refuseForLoad(err)
