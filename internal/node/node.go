@@ -11,6 +11,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/loop"
+	"pacelog/internal/node/process"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/transport"
 )
@@ -28,7 +29,8 @@ type Environment struct {
 // on the loop, possibly before the method returns, and must not block; use Await to wait for one.
 type Node struct {
 	components
-	events events
+	events       events
+	producerScan process.Scan
 
 	failed    chan struct{}
 	err       error // written before failed is closed
@@ -40,7 +42,7 @@ func Open(config Config, environment Environment) (*Node, error) {
 	if config.ID < 0 || config.ID > ids.MaxNode {
 		return nil, fmt.Errorf("node ID %d is outside 0 to %d", config.ID, ids.MaxNode)
 	}
-	n := &Node{failed: make(chan struct{})}
+	n := &Node{failed: make(chan struct{}), producerScan: process.Scan{Phase: 2}}
 	n.connectComponents(config, environment)
 	if err := n.recoverState(); err != nil {
 		return nil, err

@@ -8,7 +8,8 @@ func (n *Node) tick() {
 	if n.process.IsStopped() {
 		return
 	}
-	lateness := n.process.BeginTick(n.health.GetHealth().IsFailed || n.catchUp.IsReceiving() || n.catchUp.IsSending())
+	isRecovering := n.health.GetHealth().IsFailed || n.catchUp.IsReceiving()
+	lateness := n.process.BeginTick(isRecovering || n.catchUp.IsSending())
 
 	// 1. Liveness and timeouts, also on an idle node. The loop's delay extends the peers' timeouts, which decide
 	// isolation, whose end starts an absence check.
@@ -31,7 +32,7 @@ func (n *Node) tick() {
 
 	// 3. Consensus and the flush. Replicas that wait for a sync slot get the free ones before others ask.
 	n.flusher.StartSyncs()
-	n.replicas.TickGroups()
+	n.replicas.TickGroups(isRecovering)
 
 	// 4. The roles from stage 3 are announced and checked.
 	n.routes.TickAnnouncements()
@@ -65,7 +66,7 @@ func (n *Node) tick() {
 	n.scrubber.TickScrubber()
 	n.reuse.StartTasks()
 	n.recovery.TickQuarantine()
-	n.producers.TickProducers()
+	n.process.RunScan(&n.producerScan, len(n.groups.ListGroups()), isRecovering, n.producers.TickProducers)
 	n.peers.RefreshClusterTime()
 	n.backfill.TickBackfill()
 

@@ -18,6 +18,7 @@ type Shard struct {
 	Index int
 
 	table       *Table
+	groups      []*Group
 	isScheduled bool
 	dirtyGroups []*Group
 	takenCount  int // of dirtyGroups
@@ -58,6 +59,9 @@ func (t *Table) GetShard(id ids.Group) *Shard {
 }
 
 func (g *Group) getShard() *Shard { return g.table.GetShard(g.ID) }
+
+// ListGroups returns the shard's part of Table.ListGroups.
+func (s *Shard) ListGroups() []*Group { return s.groups }
 
 // AddWork has the next RunShards run the shard. A unit of workCount is one message, sync or changed replica. An isolated
 // shard is running, and needs no scheduling.

@@ -46,7 +46,8 @@ func (t *Table) PrepareDraft(id ids.Group, data batch.Batch) delta.Draft {
 func (t *Table) UnregisterGroup(g *Group) {
 	delete(t.groups, g.ID)
 	t.published.Delete(g.ID)
-	t.groupList = slices.DeleteFunc(slices.Clone(t.groupList), func(other *Group) bool { return other == g })
+	isSame, shard := func(other *Group) bool { return other == g }, g.getShard()
+	t.groupList, shard.groups = slices.DeleteFunc(slices.Clone(t.groupList), isSame), slices.DeleteFunc(shard.groups, isSame)
 	g.setBaseBytes(0)
 }
 
@@ -54,12 +55,15 @@ func (t *Table) UnregisterAllGroups() {
 	clear(t.groups)
 	t.published.Clear()
 	t.groupList = nil
+	for _, shard := range t.shards {
+		shard.groups = nil
+	}
 }
 
 func (t *Table) RegisterGroup(g *Group) {
 	t.groups[g.ID] = g
 	t.published.Store(g.ID, g.Replica)
-	t.groupList = append(t.groupList, g)
+	t.groupList, g.getShard().groups = append(t.groupList, g), append(g.getShard().groups, g)
 	g.ApplyCatalog(t.Metadata.GetCatalog())
 	g.HandleSynced(t.WAL.GetSyncedSequence())
 }

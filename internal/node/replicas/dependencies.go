@@ -79,7 +79,9 @@ type WAL interface {
 	GetNodePin() walwriter.Pin
 	GetOpenSequence() uint64
 	GetSyncedSequence() uint64
+	GetPosition() int64
 	GetPressure() float64
+	GetTargetBytes() int64
 	GetQueuedBytes() int
 	GetWriteError() error
 	IsNodeStateDue() bool
@@ -193,7 +195,6 @@ type Appends interface {
 	ShardAppends
 	AttemptReturnedAppends(shards []*group.Shard)
 	ExpireAppends(g *group.Group)
-	HasParkedAppends(g *group.Group) bool
 	ReleaseHeldAppends(g *group.Group)
 }
 

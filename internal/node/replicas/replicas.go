@@ -23,11 +23,15 @@ type Driver struct {
 	tombstones        map[ids.Group]raft.ReplicaID
 	tailBytes         int
 	isGroupTickPosted bool
+
+	storeScan, compactionScan process.Scan
+	storeScanPosition         int64 // of the WAL, at the last run
+	hasCompactionCandidate    bool
 }
 
 // Init must precede any other call, and follow that of Groups.
 func (d *Driver) Init(context *process.Context, dependencies Dependencies) {
-	d.Context, d.Dependencies = context, dependencies
+	d.Context, d.Dependencies, d.compactionScan.Phase = context, dependencies, 1
 	for _, shard := range d.Groups.ListShards() {
 		d.workers = append(d.workers, &shardWorker{
 			ShardDependencies: d.getShardDependencies(), shard: shard, deferredGroups: map[ids.Group]bool{},

@@ -35,11 +35,15 @@ func (d *Driver) finishShard(result *shardResult) {
 			d.handleMessage(queued.peer, queued.groupID, &d.decoded)
 		}
 	}
+	for _, g := range result.untickedGroups {
+		d.tickOnLoop(g, result.tick)
+	}
+	d.tailBytes, result.tailBytes = d.tailBytes+result.tailBytes, 0
 	for _, g := range result.unsettledGroups {
 		d.settleGroup(g)
 	}
 	result.changedGroups, result.messages = resetSlice(result.changedGroups), resetSlice(result.messages)
-	result.unsettledGroups = resetSlice(result.unsettledGroups)
+	result.unsettledGroups, result.untickedGroups = resetSlice(result.unsettledGroups), resetSlice(result.untickedGroups)
 }
 
 // settleGroup acts on everything that happened to the replica during a batch of tasks. Commits are answered first,

@@ -65,6 +65,7 @@ type ShardAdmission interface {
 
 // ShardAppends is part of Appends.
 type ShardAppends interface {
+	HasParkedAppends(g *group.Group) bool
 	MayReleaseAppends(g *group.Group) bool
 	ProposeDispatchedAppends(shard *group.Shard)
 }

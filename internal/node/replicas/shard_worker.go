@@ -19,6 +19,7 @@ type shardWorker struct {
 
 	shard   *group.Shard
 	inbox   []queuedMessage
+	tick    *consensusTick // nil unless the next run includes one
 	decoded raft.Message
 	// deferredGroups have a message in result.messages, which their later ones must not overtake.
 	deferredGroups map[ids.Group]bool
@@ -47,6 +48,10 @@ type shardResult struct {
 	changedGroups    []*group.Group // need notifyComponents
 	unsettledGroups  []*group.Group // need all of settleGroup
 	messages         []queuedMessage
+
+	tick           *consensusTick // of the last run with one
+	tailBytes      int            // of the replicas that it has ticked
+	untickedGroups []*group.Group
 }
 
 func (w *shardWorker) runShard() {
@@ -58,6 +63,9 @@ func (w *shardWorker) runShard() {
 	}
 	w.inbox = resetSlice(w.inbox)
 	clear(w.decoded.Entries[:cap(w.decoded.Entries)]) // they would keep a frame alive
+	if w.tick != nil {
+		w.tickGroups()
+	}
 	clear(w.deferredGroups)
 	w.Appends.ProposeDispatchedAppends(w.shard)
 	for g := w.shard.TakeDirtyGroup(); g != nil; g = w.shard.TakeDirtyGroup() {

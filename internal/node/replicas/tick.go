@@ -3,67 +3,132 @@ package replicas
 import (
 	"time"
 
+	"pacelog/internal/ids"
 	"pacelog/internal/node/compactor"
 	"pacelog/internal/node/group"
 	"pacelog/internal/raft"
+	"pacelog/internal/version"
 )
 
-// maxGroupTailBytes bounds the committed entries that one replica keeps for followers.
-const maxGroupTailBytes = 32 << 20
+const (
+	// maxGroupTailBytes bounds the committed entries that one replica keeps for followers.
+	maxGroupTailBytes   = 32 << 20
+	maintenanceInterval = 100 * time.Millisecond
+	// ticksPerWork ticks of replicas take about as long as one message; see group.Shard.AddWork.
+	ticksPerWork = 4
+	// storeScanDivisor times the growth of the WAL that makes the scan of the stores urgent is the WAL's target.
+	storeScanDivisor = 16
+)
 
-const maintenanceInterval = 100 * time.Millisecond
+// consensusTick is the input of one tick of all replicas.
+type consensusTick struct {
+	maxTailBytes   int
+	clusterVersion version.Cluster
+}
 
 func (d *Driver) PostGroupTick() {
 	if !d.isGroupTickPosted {
 		d.isGroupTickPosted = true
-		d.Loop.Post(d.TickGroups)
+		d.Loop.Post(func() { d.TickGroups(true) })
 	}
 }
 
-func (d *Driver) TickGroups() {
+// TickGroups advances the timers of consensus, on the shards, and then those of requests and of the flush. isUrgent keeps
+// the latter from skipping a tick.
+func (d *Driver) TickGroups(isUrgent bool) {
 	d.isGroupTickPosted = false
-	d.RunShards() // a timeout must not overtake a message that has arrived
-	maxTailBytes := min(maxGroupTailBytes, d.Limits.TailBytes)
-	if d.tailBytes > d.Limits.TailBytes && len(d.Groups.ListGroups()) > 0 {
-		maxTailBytes = 2 * d.Limits.TailBytes / len(d.Groups.ListGroups())
-		if d.tailBytes > d.Limits.TailBytes*5/4 {
-			maxTailBytes /= 2
+	tick := &consensusTick{d.getMaxTailBytes(), d.Directory.GetClusterVersion()}
+	d.tailBytes = 0
+	for _, w := range d.workers {
+		if count := len(w.shard.ListGroups()); count > 0 {
+			w.tick = tick
+			w.shard.AddWork(count / ticksPerWork)
 		}
 	}
-	d.tailBytes = 0
+	d.RunShards()
+	// The scan releases the WAL, so a fast node cannot wait for it.
+	isUrgent = isUrgent || d.WAL.GetPosition()-d.storeScanPosition > d.WAL.GetTargetBytes()/storeScanDivisor
+	d.RunScan(&d.storeScan, len(d.Groups.ListGroups()), isUrgent, d.scanStores)
+}
+
+func (d *Driver) getMaxTailBytes() int {
+	groupCount := len(d.Groups.ListGroups())
+	switch {
+	case d.tailBytes <= d.Limits.TailBytes || groupCount == 0:
+		return min(maxGroupTailBytes, d.Limits.TailBytes)
+	case d.tailBytes <= d.Limits.TailBytes*5/4:
+		return 2 * d.Limits.TailBytes / groupCount
+	}
+	return d.Limits.TailBytes / groupCount
+}
+
+// tickGroups follows the shard's messages, so that no timeout overtakes one that has arrived.
+func (w *shardWorker) tickGroups() {
+	w.result.tick = w.tick
+	for _, g := range w.shard.ListGroups() {
+		if g.ID == ids.MetadataGroup || w.deferredGroups[g.ID] || !w.Rollback.IsVerified(g) {
+			w.result.untickedGroups = append(w.result.untickedGroups, g)
+			continue
+		}
+		g.Tick(w.tick.maxTailBytes)
+		w.result.tailBytes += finishTick(g, w.tick, w.Appends)
+	}
+	w.tick = nil
+}
+
+// tickOnLoop is for the replicas that tickGroups has skipped.
+func (d *Driver) tickOnLoop(g *group.Group, tick *consensusTick) {
+	if g.IsClosed {
+		return
+	}
+	if d.Stores.RefreshFromStore(g); d.Rollback.AdvanceVerification(g) {
+		g.Tick(tick.maxTailBytes)
+	}
+	d.tailBytes += finishTick(g, tick, d.Appends)
+}
+
+func finishTick(g *group.Group, tick *consensusTick, appends ShardAppends) (tailBytes int) {
+	if g.CanPropose() {
+		g.ProposeClusterVersion(tick.clusterVersion)
+	}
+	if (g.GetRole() == raft.Leader) != (g.LedTerm != 0) || appends.HasParkedAppends(g) {
+		g.RequestFlush()
+	}
+	return g.GetTailBytes()
+}
+
+func (d *Driver) scanStores() {
+	d.storeScanPosition = d.WAL.GetPosition()
 	d.Flusher.ResetFlushBacklog()
 	for _, g := range d.Groups.ListGroups() {
 		d.Stores.RefreshFromStore(g)
-		if d.Rollback.AdvanceVerification(g) {
-			g.Tick(maxTailBytes)
-		}
-		d.tailBytes += g.GetTailBytes()
-		if g.CanPropose() {
-			g.ProposeClusterVersion(d.Directory.GetClusterVersion())
-		}
 		d.Appends.ExpireAppends(g)
 		d.Admission.MarkIfOverdue(g)
 		d.Access.ResolveConfirmations(g)
 		d.Reads.DropFinishedReads(g)
 		d.Flusher.TickDiskless(g)
 		d.Flusher.TickFlush(g)
-		if (g.GetRole() == raft.Leader) != (g.LedTerm != 0) || d.Appends.HasParkedAppends(g) {
-			g.RequestFlush()
-		}
 	}
 	d.Flusher.SyncForMemory()
 }
 
 // TickMaintenance starts the background work of each replica that is due.
 func (d *Driver) TickMaintenance() {
-	var survey compactor.Survey
 	for _, g := range d.Groups.ListGroups() {
-		d.Metadata.RemindInitialVoters(g)
 		if d.IsDue(maintenanceInterval, uint64(g.ID)) {
+			d.Metadata.RemindInitialVoters(g)
 			d.maintainGroup(g)
 		}
+	}
+	d.RunScan(&d.compactionScan, len(d.Groups.ListGroups()), d.hasCompactionCandidate, d.scanCompaction)
+}
+
+func (d *Driver) scanCompaction() {
+	var survey compactor.Survey
+	for _, g := range d.Groups.ListGroups() {
 		d.Compactor.SurveyCompaction(g, &survey)
 	}
+	d.hasCompactionCandidate = survey.HasCandidate()
 	d.Compactor.StartNextCompaction(&survey)
 }
 

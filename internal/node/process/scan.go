@@ -1,0 +1,27 @@
+package process
+
+const (
+	// A node with more than replicasPerScanTick replicas runs a Scan every second tick, and so on up to maxScanTickCount.
+	replicasPerScanTick = 128
+	maxScanTickCount    = 4
+)
+
+// Scan schedules periodic work that visits every replica, but that no commit or election waits for.
+type Scan struct {
+	// Phase keeps the scans of a node in different ticks.
+	Phase     uint64
+	tickCount uint64 // at the previous run
+}
+
+// RunScan calls run if isUrgent or if the scan is due on a node with replicaCount replicas. Within run, IsDue covers the
+// time since the previous call of run.
+func (c *Context) RunScan(s *Scan, replicaCount int, isUrgent bool, run func()) {
+	period := uint64(min(1+(replicaCount-1)/replicasPerScanTick, maxScanTickCount))
+	if !isUrgent && (c.tickCount+s.Phase)%period >= c.tickCount-s.tickCount {
+		return
+	}
+	visitedCount := c.visitedCount
+	c.visitedCount, s.tickCount = s.tickCount, c.tickCount
+	run()
+	c.visitedCount = visitedCount
+}
