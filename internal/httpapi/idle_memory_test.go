@@ -26,7 +26,7 @@ func TestWaitingReadsLeaveMemoryForOtherReads(t *testing.T) {
 }
 
 func TestAppendsWithoutALeaderHoldAtMostHalfOfTheBudget(t *testing.T) {
-	const requestCount = 50 // of which 31 fit in half of the small pool
+	const requestCount = 50 // of which 23 fit in half of the small pool
 	cluster, budgets := newFakeCluster(t), memory.NewClientBudgets(idleTestLimitBytes)
 	server := cluster.startServer(1, Config{Memory: budgets})
 	cluster.update(func() { cluster.leader = ids.NoNode })
@@ -34,7 +34,7 @@ func TestAppendsWithoutALeaderHoldAtMostHalfOfTheBudget(t *testing.T) {
 		server.openSocket("POST " + appendPath + "?timeout_ms=30000 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\nv")
 	}
 	require.Eventually(t, func() bool {
-		return strings.Contains(server.sendGet("/metrics").requireOK(), `pacelog_http_errors_total{code="no_leader"} 19`)
+		return strings.Contains(server.sendGet("/metrics").requireOK(), `pacelog_http_errors_total{code="no_leader"} 27`)
 	}, conditionTimeout, pollInterval)
-	require.LessOrEqual(t, budgets.Appends.GetUsage().UsedBytes, idleTestLimitBytes/16)
+	require.LessOrEqual(t, budgets.Appends.GetUsage().UsedBytes, idleTestLimitBytes/64*3)
 }
