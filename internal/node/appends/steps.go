@@ -79,6 +79,7 @@ func (s *Service) StartAppend(request *Request) {
 		return
 	}
 	request.Stream.addPendingBytes(request.getCost())
+	request.Stream.countArrival(&s.Arrivals, s.Now())
 	request.Stream.recordRedirectBackoff(g, s.Now())
 	request.Stream.expireBacklog(s.Now(), s.heldBytes == 0)
 	switch {
@@ -273,7 +274,7 @@ func (r *Request) sendAnswer(outcome replica.Outcome) {
 	state := r.group.GetState()
 	r.service.Admission.ReleaseTicket(r.group, r.ticket, r.service.Now()-r.proposeTime, outcome.Err == nil)
 	r.ticket = 0
-	r.Stream.addPendingBytes(-r.getCost())
+	r.Stream.recordAnswer(r.getCost(), r.service.Now())
 	if outcome.Err != nil && !errors.Is(outcome.Err, r.Refusal) {
 		r.service.recordAppendFailure(r.group, r.getReportedError(outcome.Err))
 	}

@@ -6,6 +6,7 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/process"
 )
 
 // Stream is the node's state for one client connection. The front end allocates it.
@@ -15,6 +16,7 @@ type Stream struct {
 	expiredAppends       map[ids.Group]expiredAppend
 	pauseStart, pauseEnd time.Duration // see retrySchedule
 	pendingBytes         int           // of its appends without an outcome
+	answerTime           time.Duration // of the latest
 	isBacklogged         atomic.Bool
 	backloggedUntil      time.Duration
 	hasRedirectBackoff   atomic.Bool
@@ -28,6 +30,22 @@ type expiredAppend struct {
 
 // recentProducerPeriod is how long a producer counts as active after an append.
 const recentProducerPeriod = 5 * time.Second
+
+// dependentArrivalDelay covers a nearby client's reaction to an answer, and the cycles until its next append is read.
+const dependentArrivalDelay = 4 * time.Millisecond
+
+// countArrival takes an append without a Stream for a dependent one.
+func (s *Stream) countArrival(arrivals *process.Arrivals, now time.Duration) {
+	if arrivals.Count++; s == nil || now-s.answerTime < dependentArrivalDelay {
+		arrivals.DependentCount++
+	}
+}
+
+func (s *Stream) recordAnswer(cost int, now time.Duration) {
+	if s != nil {
+		s.pendingBytes, s.answerTime = s.pendingBytes-cost, now
+	}
+}
 
 // MarkRedirectBackoff records that the client backs off when a leader moves. Any goroutine may call it.
 func (s *Stream) MarkRedirectBackoff() { s.hasRedirectBackoff.Store(true) }

@@ -13,9 +13,12 @@ type Pacer struct {
 	Dependencies
 
 	isBusy       bool
-	messageCount int           // received since the last tick
-	roundTrip    time.Duration // to the nearest peer, or 0
-	interval     time.Duration // of a cycle
+	messageCount int              // received since the last tick
+	arrivals     process.Arrivals // of the current roundTripPeriod
+	// hasIndependentLoad means that the clients would send no more if their appends committed sooner.
+	hasIndependentLoad bool
+	roundTrip          time.Duration // to the nearest peer, or 0
+	interval           time.Duration // of a cycle
 	// cycleStart is the last output at which a WAL write could start, and outputTime the last of any kind.
 	cycleStart    time.Duration
 	outputTime    time.Duration

@@ -3,6 +3,7 @@ package batching
 import (
 	"time"
 
+	"pacelog/internal/node/process"
 	"pacelog/internal/raft"
 )
 
@@ -18,6 +19,9 @@ const (
 	roundTripDivisor = 3
 	// A commit on a pipelined loop takes about 5 cycles, which may use a fifth of the latency target.
 	latencyTargetDivisor = 25
+	// independentTargetDivisor gives the shortest cycle for an independent load, which then costs a fifth less processor
+	// time and about 2 ms more latency. A cycle twice as long saves little more. See journal/shards.md.
+	independentTargetDivisor = 50
 	// roundTripPeriod is the time over which the shortest round trip is taken.
 	roundTripPeriod = 500 * time.Millisecond
 	// busyMessagesPerTick is above what one client that waits for each acknowledgement can cause, so such a
@@ -34,14 +38,22 @@ func (b *Pacer) CountMessage(kind raft.MessageKind) {
 
 // TickBatching sets the length of a cycle from the load and the round trip.
 func (b *Pacer) TickBatching() {
+	arrivals := b.Arrivals
+	b.Arrivals = process.Arrivals{}
+	b.arrivals.Count, b.arrivals.DependentCount = b.arrivals.Count+arrivals.Count, b.arrivals.DependentCount+arrivals.DependentCount
 	if b.IsDue(roundTripPeriod, 0) {
 		b.roundTrip = b.Peers.TakeMinRoundTrip()
+		b.hasIndependentLoad, b.arrivals = 2*b.arrivals.DependentCount < b.arrivals.Count, process.Arrivals{}
 	}
 	loadInterval := minInterval + time.Duration(b.messageCount-busyMessagesPerTick)*intervalPerMessage
 	interval := max(loadInterval, b.roundTrip/roundTripDivisor)
+	if b.hasIndependentLoad {
+		interval = max(interval, b.Load.Budget.Target/independentTargetDivisor)
+	}
 	b.interval = max(min(interval, b.Load.Budget.Target/latencyTargetDivisor, maxInterval), minInterval)
 	b.isBusy = b.messageCount >= busyMessagesPerTick || (b.isBusy && b.messageCount >= busyMessagesPerTick/2)
-	b.UsesShards = b.isBusy || b.Config.Experiments.ShardWorkPerThread > 0
+	// Groups with one replica cause no messages.
+	b.UsesShards = b.isBusy || arrivals.Count >= busyMessagesPerTick || b.Config.Experiments.ShardWorkPerThread > 0
 	b.messageCount = 0
 }
 

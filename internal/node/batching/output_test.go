@@ -8,6 +8,7 @@ import (
 
 	"pacelog/internal/load"
 	"pacelog/internal/node/componenttest"
+	"pacelog/internal/node/process"
 	"pacelog/internal/raft"
 )
 
@@ -71,5 +72,29 @@ func TestCycleFollowsLoadAndRoundTripWithinTheLatencyTarget(t *testing.T) {
 			f.RunFor(50 * time.Microsecond)
 		}
 		require.Equal(t, outputCounter{test.expectedCount, test.expectedCount}, output, "%+v", test)
+	}
+}
+
+func TestOnlyAnIndependentLoadGetsLongCycles(t *testing.T) {
+	t.Parallel()
+	for arrivals, expected := range map[process.Arrivals]time.Duration{
+		{}:                               minInterval,
+		{Count: 100, DependentCount: 50}: minInterval,
+		{Count: 100, DependentCount: 49}: time.Millisecond,
+	} {
+		f := componenttest.NewFixture(t)
+		f.Context.Load.Budget = load.DivideTarget(50 * time.Millisecond)
+		var output outputCounter
+		var pacer Pacer
+		pacer.Init(f.Context, Dependencies{WAL: &output, Peers: &output})
+		f.Context.StartTicker(func() {
+			f.Context.BeginTick(true)
+			f.Context.Arrivals, pacer.messageCount = arrivals, busyMessagesPerTick
+			pacer.TickBatching()
+			f.Context.EndVisit()
+		})
+		f.Context.BeginTick(true)
+		f.RunFor(2 * roundTripPeriod)
+		require.Equal(t, expected, pacer.interval, "%+v", arrivals)
 	}
 }

@@ -23,6 +23,7 @@ type Context struct {
 	Load       load.Load // as of the latest tick
 	// UsesShards means that the node is busy enough to queue messages and appends for its shards, as of the latest tick.
 	UsesShards bool
+	Arrivals   Arrivals // since the latest tick
 
 	cachedNow      time.Duration
 	cachedWallTime time.Time
@@ -37,6 +38,13 @@ type Context struct {
 	lastActivity time.Duration
 	isIdle       bool
 	onTick       func()
+}
+
+// Arrivals counts appends that have arrived.
+type Arrivals struct {
+	Count int
+	// DependentCount of them may have waited for their client's previous answer, so that latency limits their rate.
+	DependentCount int
 }
 
 // NewContext derives Limits from config.
