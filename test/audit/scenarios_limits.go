@@ -89,12 +89,12 @@ func (w *workload) sendInvalidKafkaRequests() {
 		w.history.addAssertion(promiseLimits, fmt.Sprintf("topic with %s=%s", name, value), kerr.InvalidConfig, err)
 	}
 	transaction := kmsg.NewPtrInitProducerIDRequest()
-	transaction.TransactionalID = new("transaction")
+	transaction.TransactionalID, transaction.TransactionTimeoutMillis = new("transaction"), int32(time.Hour.Milliseconds())+1
 	response, err := transaction.RequestWith(w.readContext, client.SeedBrokers()[0])
 	if err == nil {
 		err = kerr.ErrorForCode(response.ErrorCode)
 	}
-	w.history.addAssertion(promiseLimits, "transactional producer", kerr.UnsupportedVersion, err)
+	w.history.addAssertion(promiseLimits, "transaction timeout above 1 hour", kerr.InvalidTransactionTimeout, err)
 }
 
 // floodCompactedGroup appends faster than the disks can write and compact. The leader's uncompacted log must stay

@@ -22,6 +22,10 @@ type Counters struct {
 	DuplicateCount int64 `json:"duplicate_count"`
 	RefusalCount   int64 `json:"refusal_count"` // by admission control
 	ReadBytes      int64 `json:"read_bytes"`
+	// These count the transactions that this node has ended as their coordinator. Timeouts are part of the aborts.
+	TransactionCommitCount  int64 `json:"transaction_commit_count"`
+	TransactionAbortCount   int64 `json:"transaction_abort_count"`
+	TransactionTimeoutCount int64 `json:"transaction_timeout_count"`
 	// AppendLatency counts acknowledged appends per bucket, not cumulatively. The last is unbounded.
 	AppendLatency          [len(LatencyBounds) + 1]int64 `json:"append_latency"`
 	AppendLatencySum       time.Duration                 `json:"append_latency_sum_ns"`

@@ -114,6 +114,3 @@ func (s *Service) listPartitions(index int, descriptions []Description, done fun
 	}
 	s.Loop.Post(func() { s.listPartitions(index+1, descriptions, done) })
 }
-
-// GetCounts runs on the loop.
-func (s *Service) GetCounts() Counts { return s.counts }

@@ -154,9 +154,9 @@ func (p *partition) saveChange(e *entry) {
 	p.writer.markDirty(e)
 	if e.hasPendingMarkers() && e.markedSerial != e.ended.Serial {
 		if e.isCommit {
-			p.service.counts.CommitCount++
+			p.service.Counters.TransactionCommitCount++
 		} else {
-			p.service.counts.AbortCount++
+			p.service.Counters.TransactionAbortCount++
 		}
 		p.startMarkers(e)
 	}
@@ -165,7 +165,7 @@ func (p *partition) saveChange(e *entry) {
 // abortEntry ends the ongoing transaction of e without its producer, unless the previous one has pending markers.
 func (p *partition) abortEntry(e *entry) {
 	if e.isOngoing() && !e.hasPendingMarkers() {
-		p.service.counts.TimeoutCount++
+		p.service.Counters.TransactionTimeoutCount++
 		p.service.Logger.Info("aborting a transaction that its producer has not ended", "transactional_id", e.id, "timeout", e.timeout)
 		e.abortForTimeout(p)
 		p.saveChange(e)

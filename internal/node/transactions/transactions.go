@@ -63,13 +63,6 @@ type Service struct {
 	// watched lists the led groups that may have an open transaction.
 	watched         []*group.Group
 	isCreatingTopic bool
-	counts          Counts
-}
-
-// Counts are the transactions that this process has ended as their coordinator.
-type Counts struct {
-	CommitCount, AbortCount int64
-	TimeoutCount            int64 // part of AbortCount
 }
 
 // Init must precede any other call.

@@ -6,9 +6,6 @@ import (
 	"os/exec"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
-	"pacelog/internal/api"
 	"pacelog/test/testcluster"
 )
 
@@ -25,13 +22,4 @@ func TestKafkaPythonCalls(t *testing.T) {
 func TestKafkaJSCalls(t *testing.T) {
 	t.Parallel()
 	mustRun(t, exec.Command("node", cacheDirectory+"/node/kafkajs_calls.js", getBootstrap(startSingleNode(t))), "")
-}
-
-func TestLibrdkafkaReportsThatTransactionsAreUnsupported(t *testing.T) {
-	t.Parallel()
-	cluster := startSingleNode(t)
-	cluster.CreateTopic(api.CreateTopicRequest{Name: "events"})
-	result := runCommand(t, newKcatCommand(cluster, []string{"transactional.id=a"}, "-P", "-t", "events"), "value\n")
-	require.NotZero(t, result.ExitCode)
-	require.Contains(t, result.Stderr, "pacelog does not support transactions")
 }

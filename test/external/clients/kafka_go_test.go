@@ -68,6 +68,7 @@ func TestKafkaGoCalls(t *testing.T) {
 	checkResponse(t, client.OffsetDelete, `Partition:0 Error:<nil>`, &kafka.OffsetDeleteRequest{GroupID: name, Topics: map[string][]int{name: {0}}})
 	checkKafkaGoRefusals(t, client)
 	checkResponse(t, client.DeleteGroups, `events:<nil>`, &kafka.DeleteGroupsRequest{GroupIDs: []string{name}})
+	checkKafkaGoTransaction(t, client)
 	checkResponse(t, client.CreatePartitions, `events:<nil>`, &kafka.CreatePartitionsRequest{Topics: []kafka.TopicPartitionsConfig{{Name: name, Count: 2}}})
 	checkResponse(t, client.DeleteTopics, `events:<nil>`, &kafka.DeleteTopicsRequest{Topics: []string{name}})
 }
@@ -92,7 +93,7 @@ func checkKafkaGoRecords(t *testing.T, client *kafka.Client) {
 }
 
 func checkKafkaGoRefusals(t *testing.T, client *kafka.Client) {
-	const name, unsupported = kafkaGoName, `Unsupported Version`
+	const name = kafkaGoName
 	checkResponse(t, client.DescribeACLs, `the filter has an unknown`, &kafka.DescribeACLsRequest{})
 	checkResponse(t, client.CreateACLs, `does not start with User:`, &kafka.CreateACLsRequest{ACLs: []kafka.ACLEntry{{ResourceName: name}}})
 	checkResponse(t, client.DeleteACLs, `the filter has an unknown`, &kafka.DeleteACLsRequest{Filters: []kafka.DeleteACLsFilter{{ResourceNameFilter: name}}})
@@ -109,13 +110,20 @@ func checkKafkaGoRefusals(t *testing.T, client *kafka.Client) {
 	checkResponse(t, client.AlterPartitionReassignments, `node 99 is not a member`, &kafka.AlterPartitionReassignmentsRequest{
 		Topic: name, Assignments: []kafka.AlterPartitionReassignmentsRequestAssignment{{BrokerIDs: []int{99}}},
 	})
-	checkResponse(t, client.InitProducerID, unsupported, &kafka.InitProducerIDRequest{TransactionalID: "a"})
-	checkResponse(t, client.AddOffsetsToTxn, unsupported, &kafka.AddOffsetsToTxnRequest{TransactionalID: "a", GroupID: name})
-	checkResponse(t, client.AddPartitionsToTxn, unsupported, &kafka.AddPartitionsToTxnRequest{
-		TransactionalID: "a", Topics: map[string][]kafka.AddPartitionToTxn{name: {{}}},
+}
+
+func checkKafkaGoTransaction(t *testing.T, client *kafka.Client) {
+	const name, id = kafkaGoName, "a"
+	initialized, err := client.InitProducerID(t.Context(), &kafka.InitProducerIDRequest{TransactionalID: id, TransactionTimeoutMs: 60_000, ProducerID: -1, ProducerEpoch: -1})
+	require.NoError(t, err)
+	require.NoError(t, initialized.Error)
+	producerID := initialized.Producer.ProducerID
+	checkResponse(t, client.AddOffsetsToTxn, `Error:<nil>`, &kafka.AddOffsetsToTxnRequest{TransactionalID: id, ProducerID: producerID, GroupID: name})
+	checkResponse(t, client.AddPartitionsToTxn, `Error:<nil>`, &kafka.AddPartitionsToTxnRequest{
+		TransactionalID: id, ProducerID: producerID, Topics: map[string][]kafka.AddPartitionToTxn{name: {{}}},
 	})
-	checkResponse(t, client.TxnOffsetCommit, unsupported, &kafka.TxnOffsetCommitRequest{
-		TransactionalID: "a", GroupID: name, Topics: map[string][]kafka.TxnOffsetCommit{name: {{}}},
+	checkResponse(t, client.TxnOffsetCommit, `Error:<nil>`, &kafka.TxnOffsetCommitRequest{
+		TransactionalID: id, ProducerID: producerID, GroupID: name, GenerationID: -1, Topics: map[string][]kafka.TxnOffsetCommit{name: {{}}},
 	})
-	checkResponse(t, client.EndTxn, unsupported, &kafka.EndTxnRequest{TransactionalID: "a"})
+	checkResponse(t, client.EndTxn, `Error:<nil>`, &kafka.EndTxnRequest{TransactionalID: id, ProducerID: producerID})
 }

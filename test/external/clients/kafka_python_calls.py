@@ -72,6 +72,20 @@ def check_consumer_group_calls() -> None:
     check_call("delete_groups", "returned .*OK", [GROUP])
 
 
+def check_transaction_calls() -> None:
+    producer = kafka.KafkaProducer(bootstrap_servers=sys.argv[1], transactional_id="a")
+    producer.init_transactions()
+    producer.begin_transaction()
+    producer.send(TOPIC, b"value", partition=0).get()
+    check_call("describe_producers", "returned .*current_transaction_start_offset=5", [PARTITION])
+    check_call("describe_transactions", "returned .*Ongoing", ["a"])
+    check_call("list_transactions", "returned .*Ongoing")
+    check_call("find_hanging_transactions", r"returned \[\]")
+    check_call("abort_transaction", "raised .*InvalidTxnState", admin.AbortTransactionSpec(PARTITION, 1, 0))
+    producer.commit_transaction()
+    producer.close()
+
+
 def check_refused_calls() -> None:
     pattern = admin.ResourcePattern(admin.ResourceType.TOPIC, TOPIC)
     acl = admin.ACL("User:a", "*", admin.ACLOperation.READ, admin.ACLPermissionType.ALLOW, pattern)
@@ -84,15 +98,10 @@ def check_refused_calls() -> None:
     check_call("elect_leaders", "raised .*transfer-leader", 0)
     check_call("alter_partition_reassignments", "raised .*places replicas itself", {PARTITION: [1]})
     for method, request, *arguments in [
-        ("abort_transaction", "WriteTxnMarkers", admin.AbortTransactionSpec(PARTITION, 1, 0)),
         ("alter_replica_log_dirs", "AlterReplicaLogDirs", {(TOPIC, 0, 1): "/other"}),
         ("describe_metadata_quorum", "DescribeQuorum"),
-        ("describe_producers", "DescribeProducers", [PARTITION]),
         ("describe_topic_partitions", "DescribeTopicPartitions", [TOPIC]),
-        ("describe_transactions", "UnsupportedVersion", ["a"]),
-        ("find_hanging_transactions", "ListTransactions"),
         ("list_config_resources", "ListConfigResources"),
-        ("list_transactions", "ListTransactions"),
         ("update_features", "UpdateFeatures", {"metadata.version": 1}),
     ]:
         check_call(str(method), f"raised .*{request}", *arguments)
@@ -104,6 +113,7 @@ check_call("wait_for_topics", "returned None", [TOPIC])
 check_records()
 check_topic_calls()
 check_consumer_group_calls()
+check_transaction_calls()
 check_refused_calls()
 check_call("delete_topics", "returned .*'error_code': 0", [TOPIC])
 check_call("close", "returned None")

@@ -42,10 +42,26 @@ async function checkRecords() {
   await consumer.commitOffsets([{ topic, partition: 0, offset: "2" }]);
   await consumer.disconnect();
   assert.deepEqual(values, ["codec 0", "codec 1"]);
+}
 
-  const transactional = kafka.producer({ transactionalId: "a" });
-  await assert.rejects(transactional.connect().then(() => transactional.transaction()), /not supported/);
-  await transactional.disconnect();
+async function checkTransactions() {
+  const name = "transactional";
+  await checkCall("createTopics", /^returned true/, { topics: [{ topic: name }] });
+  const producer = kafka.producer({ transactionalId: name });
+  await producer.connect();
+  for (const value of ["aborted", "committed"]) {
+    const transaction = await producer.transaction();
+    await transaction.send({ topic: name, messages: [{ value }] });
+    await (value === "aborted" ? transaction.abort() : transaction.commit());
+  }
+  await producer.disconnect();
+  const consumer = kafka.consumer({ groupId: name, maxWaitTimeInMs: 100 });
+  await consumer.subscribe({ topic: name, fromBeginning: true });
+  const firstValue = await new Promise<string>((resolve, reject) => {
+    consumer.run({ eachMessage: async ({ message }) => resolve(String(message.value)) }).catch(reject);
+  });
+  await consumer.disconnect();
+  assert.equal(firstValue, "committed");
 }
 
 async function runChecks() {
@@ -90,6 +106,7 @@ async function runChecks() {
   await checkCall("createPartitions", /^returned/, { topicPartitions: [{ topic, count: 2 }] });
   await checkCall("fetchTopicMetadata", /^returned .*partitionId: 1/);
   await checkCall("deleteTopics", /^returned/, { topics: [topic] });
+  await checkTransactions();
   await checkCall("disconnect", /^returned/);
   assert.deepEqual(Object.keys(admin).filter((method) => !calledMethods.has(method)), []);
 }

@@ -19,11 +19,18 @@ import (
 // The second instance has an empty state directory, so its results depend on the changelog topics.
 func TestStreamsCountsAndJoinsAcrossLossOfLocalState(t *testing.T) {
 	t.Parallel()
+	for _, guarantee := range []string{"at_least_once", "exactly_once_v2"} {
+		t.Run(guarantee, func(t *testing.T) { checkStreams(t, guarantee) })
+	}
+}
+
+func checkStreams(t *testing.T, guarantee string) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	for _, name := range []string{"lines", "orders", "payments", "results"} {
 		cluster.CreateTopic(api.CreateTopicRequest{Name: name, GroupCount: 2})
 	}
-	client := cluster.NewKafkaClient(kgo.ConsumeTopics("results"))
+	client := cluster.NewKafkaClient(kgo.ConsumeTopics("results"), kgo.FetchIsolationLevel(kgo.ReadCommitted()))
 	produce := func(topic, key, value string) {
 		require.NoError(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: topic, Key: []byte(key), Value: []byte(value)}).FirstErr())
 	}
@@ -39,7 +46,7 @@ func TestStreamsCountsAndJoinsAcrossLossOfLocalState(t *testing.T) {
 	}
 	runInstance := func(expectedWordCount int64, joinedKey string, expected map[string]string) {
 		var wordCount atomic.Int64
-		instance := startProcessWithOutput(t, newJavaCommand("StreamsApplication", getBootstrap(cluster), t.TempDir()), func([]byte) { wordCount.Add(1) })
+		instance := startProcessWithOutput(t, newJavaCommand("StreamsApplication", getBootstrap(cluster), t.TempDir(), guarantee), func([]byte) { wordCount.Add(1) })
 		cluster.WaitUntil("every word is counted", func(context.Context) error {
 			if count := wordCount.Load(); count < expectedWordCount {
 				return fmt.Errorf("%d of %d are counted", count, expectedWordCount)

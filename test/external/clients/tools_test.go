@@ -44,9 +44,9 @@ func TestKafkaTools(t *testing.T) {
 		{groups, "--delete-offsets --group readers --topic tools:0", `Successful`, false},
 		{groups, "--delete --group readers", `was successful`, false},
 		{"org.apache.kafka.tools.DeleteRecordsCommand", "--offset-json-file " + truncation, `tools-3\s+low_watermark: \d+`, false},
-		{"org.apache.kafka.tools.ProducerPerformance", "--topic tools --num-records 1 --record-size 1 --throughput -1 --transactional-id t", `pacelog does not support transactions`, true},
+		{"org.apache.kafka.tools.ProducerPerformance", "--topic tools --num-records 1 --record-size 1 --throughput -1 --transactional-id t", `1 records sent`, false},
 		{topics, "--delete --topic tools", ``, false},
-		{topics, "--list", `^__consumer_offsets\s*$`, false},
+		{topics, "--list", `^__consumer_offsets\s+__transaction_state\s*$`, false},
 	} {
 		result := run(step.class, step.arguments)
 		output := result.Stdout + result.Stderr

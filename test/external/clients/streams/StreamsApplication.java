@@ -8,7 +8,7 @@ import org.apache.kafka.streams.StreamsBuilder;
 import org.apache.kafka.streams.kstream.JoinWindows;
 import org.apache.kafka.streams.kstream.KStream;
 
-/** Counts the words of "lines", and joins "orders" with "payments". Arguments: bootstrap servers, state directory. */
+/** Counts the words of "lines", and joins "orders" with "payments". Arguments: bootstrap servers, state directory, processing guarantee. */
 public final class StreamsApplication {
   private StreamsApplication() {}
 
@@ -16,6 +16,7 @@ public final class StreamsApplication {
     Properties settings = new Properties();
     settings.put("bootstrap.servers", arguments[0]);
     settings.put("state.dir", arguments[1]);
+    settings.put("processing.guarantee", arguments[2]);
     settings.put("application.id", "streams");
     settings.put("default.key.serde", Serdes.StringSerde.class);
     settings.put("default.value.serde", Serdes.StringSerde.class);
