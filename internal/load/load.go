@@ -51,17 +51,17 @@ type Load struct {
 // CommitCounts classifies the appends that a node committed as their leader.
 type CommitCounts struct {
 	Total int
-	// Late commits took over nearTargetShare of the latency target. Missed ones, a subset, took over all of it.
+	// Late commits took over NearTargetShare of the latency target. Missed ones, a subset, took over all of it.
 	Late, Missed int
 }
 
-// nearTargetShare leaves room for the variation of a p99 between windows.
-const nearTargetShare = 0.8
+// NearTargetShare leaves room for the variation of a p99 between windows.
+const NearTargetShare = 0.8
 
 // RecordCommit takes the latency of an append, including the client's round trip.
 func (c *CommitCounts) RecordCommit(latency, target time.Duration) {
 	c.Total++
-	if float64(latency) > nearTargetShare*float64(target) {
+	if float64(latency) > NearTargetShare*float64(target) {
 		c.Late++
 	}
 	if latency > target {

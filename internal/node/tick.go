@@ -48,7 +48,7 @@ func (n *Node) tick() {
 	n.process.Load = load.Load{
 		Budget: load.DivideTarget(latencyTarget), LoopDelay: lateness, QueueDelay: n.appends.GetQueueDelay(),
 		Backlog: n.health.GetHealth().Pressure, RoundTrip: n.catchUp.GetBaseRoundTrip(),
-		Redundancy: n.backfill.GetRedundancy(), Commits: n.admission.TakeCommitCounts(),
+		Redundancy: n.backfill.GetRedundancy(), Commits: n.admission.TakeCommitCounts(), Device: n.scheduler.GetDevice(),
 	}
 	n.admission.UpdateLimits()
 	n.scheduler.ObserveLoad(n.process.Load)

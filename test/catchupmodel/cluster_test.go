@@ -188,6 +188,9 @@ func (c *cluster) measureCatchUp() (measured result) {
 	returning.killProcess()
 	c.clock.RunFor(3 * time.Second)
 	c.preloadBacklog()
+	if *isTracing {
+		c.traceDisks()
+	}
 	c.clock.After(c.absence, func() {
 		c.restartTime = c.clock.Now()
 		require.NoError(c.tb, returning.startProcess())

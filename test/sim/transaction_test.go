@@ -112,12 +112,14 @@ func TestLeaderWithAGapKnowsItsTransactions(t *testing.T) {
 		returning, other := s.followers[0], s.followers[1]
 		id := s.createCoordinators(time.Hour, nil)
 		first, second := s.initClient(id, false), s.initClient(&transactionalID{name: "other", timeout: time.Hour}, true)
+		open := s.writeTransaction(first) // now, because a coordinator with a gap could not load it
+		s.scheduler.RunFor(time.Second)
 		s.blockBackfill()
 		returning.cutPower()
 		for range 9 {
 			s.runTransaction(second, false, "a")
 		}
-		open := s.writeTransaction(first, "b")
+		require.NoError(t, s.tryProduce(open, "b"))
 		require.NotEmpty(t, s.restartAndRejoin(returning).GetGaps())
 		other.cutPower()
 		s.appendKeys(s.leader, "d")

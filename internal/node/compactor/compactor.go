@@ -32,6 +32,7 @@ type groupState struct {
 	passRawBytes   int64         // an estimate of what the running pass has read
 	compactionTime time.Duration // of the last attempt
 	behindSince    time.Duration // see surveyErasure
+	hasCatchUpDebt bool          // a catch-up has postponed its passes, and they have not made up for that
 	writeError     error         // a media error of the last pass
 	// maxStepDuration covers the last finished pass and all later steps.
 	maxStepDuration time.Duration

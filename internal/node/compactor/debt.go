@@ -1,8 +1,10 @@
 package compactor
 
 import (
+	"pacelog/internal/load"
 	"pacelog/internal/node/group"
 	"pacelog/internal/storage/compaction"
+	"pacelog/internal/storage/iosched"
 )
 
 const (
@@ -10,11 +12,13 @@ const (
 	// passSnapshotFactor times the snapshot, which each pass may have to rewrite.
 	passSeconds        = 5
 	passSnapshotFactor = 16
-	// At urgentDebt, the I/O scheduler guarantees compaction the rate of the WAL.
+	// At urgentDebt, the I/O scheduler gives compaction as much as the flush.
 	urgentDebt = 0.5
 	// overloadPressure is between the backlogs that admission holds in a flood and in a common overload.
 	overloadPressure  = 0.4
 	overloadStepCount = 2
+	// postponementReserveFactor times the reserve must be free for a catch-up to postpone passes.
+	postponementReserveFactor = 4
 	// catchUpBoundFactor multiplies the retained size in the bound of isOverFollowerBound.
 	catchUpBoundFactor = 3
 )
@@ -57,7 +61,27 @@ func (c *Runner) GetBytesAfterPass(g *group.Group, retainBytes int64) int64 {
 }
 
 // GetCompactionDebt is 0 for the uncompacted log that a prompt pass leaves, and 1 at the leader's bound.
-func (c *Runner) GetCompactionDebt(g *group.Group) float64 { return c.getDebtAfterReading(g, 0) }
+// The debt of a catch-up counts as urgentDebt at most, because a follower's bound applies to it.
+func (c *Runner) GetCompactionDebt(g *group.Group) float64 {
+	if debt := c.getDebtAfterReading(g, 0); !getState(g).hasCatchUpDebt || debt < urgentDebt {
+		return debt
+	}
+	return urgentDebt
+}
+
+// updateDebt returns the replica's pressure on the I/O scheduler. A catch-up postpones the passes of the node's followers until
+// they approach the bound at which they would drop records: backfill needs the disk, and a snapshot may replace their output.
+func (c *Runner) updateDebt(g *group.Group) (debt float64, isPostponed bool) {
+	state, isCatchingUp := getState(g), g.LedTerm == 0 && c.Load.Redundancy != load.Needed
+	debt = c.getDebtAfterReading(g, state.passRawBytes)
+	state.hasCatchUpDebt = isCatchingUp || state.hasCatchUpDebt && c.getDebtAfterReading(g, 0) > urgentDebt
+	if !isCatchingUp && len(g.GetGaps()) == 0 {
+		return min(debt, c.GetCompactionDebt(g)), false
+	}
+	debt = min(c.GetCompactionPressure(g), 2*c.getCatchUpBoundShare(g)-1)
+	return debt, isCatchingUp && debt <= 0 && g.Config.MaxCompactionLagMillis == 0 && c.Scheduler.IsClassActive(iosched.BackfillWrite) &&
+		c.Disk.GetFreeBytes() > postponementReserveFactor*c.Disk.GetReserveBytes()
+}
 
 // getDebtAfterReading credits a short pass with the rawBytes that it has read, so that it runs at a steady rate.
 func (c *Runner) getDebtAfterReading(g *group.Group, rawBytes int64) float64 {
@@ -107,9 +131,9 @@ func (c *Runner) getCatchUpBoundShare(g *group.Group) float64 {
 }
 
 // IsAtLeaderBound reports that appends must wait for compaction. A leader with a gap cannot compact, and may
-// still be catching up, so it has a follower's bound.
+// still be catching up, so it has a follower's bound, as has one whose passes a catch-up postponed.
 func (c *Runner) IsAtLeaderBound(g *group.Group) bool {
-	if len(g.GetGaps()) > 0 {
+	if len(g.GetGaps()) > 0 || getState(g).hasCatchUpDebt {
 		return c.ExceedsCatchUpBound(g)
 	}
 	return c.GetCompactionDebt(g) >= 1

@@ -24,6 +24,7 @@ type Dependencies struct {
 // Scheduler is implemented by iosched.Scheduler.
 type Scheduler interface {
 	HasHungRead() bool
+	IsClassActive(class iosched.Class) bool
 	SetPressure(class iosched.Class, pressure float64)
 }
 
@@ -34,6 +35,8 @@ type Peers interface {
 
 // Disk is implemented by diskspace.Monitor.
 type Disk interface {
+	GetFreeBytes() int64
+	GetReserveBytes() int64
 	IsFull() bool
 }
 

@@ -12,6 +12,8 @@ const (
 	// lags, or for minErasureDelay if that is longer. The leader's last target leaves it three eighths of that time.
 	erasureDelayDivisor = 32
 	minErasureDelay     = 500 * time.Millisecond
+	// Its debt then rises to 1 within erasureRampDelays of those delays.
+	erasureRampDelays = 3
 )
 
 // erasureSurvey describes the urgent replicas. They take turns in one slot, whatever the debt of the others.
@@ -24,7 +26,8 @@ type erasureSurvey struct {
 // a debt, compaction would yield to an overload or a backfill for as long as that lasts.
 func (c *Runner) surveyErasure(g *group.Group, isReady bool, survey *Survey) {
 	state := getState(g)
-	if g.Config.MaxCompactionLagMillis == 0 || !c.isBehindTarget(g) || c.isCompactionBlocked(g) {
+	// The last steps of a pass delete the files that it has replaced.
+	if g.Config.MaxCompactionLagMillis == 0 || !c.isBehindTarget(g) && !state.isRewriting || c.isCompactionBlocked(g) {
 		state.behindSince = 0
 		return
 	}
@@ -32,7 +35,7 @@ func (c *Runner) surveyErasure(g *group.Group, isReady bool, survey *Survey) {
 	delayMillis := (g.Config.MaxCompactionLagMillis - g.Config.MinCompactionLagMillis) / erasureDelayDivisor
 	delayMillis = max(delayMillis, minErasureDelay.Milliseconds())
 	urgency := float64((c.Now() - state.behindSince).Milliseconds()) / float64(delayMillis)
-	survey.maxDebt = max(survey.maxDebt, urgentDebt*min(urgency, 1))
+	survey.maxDebt = max(survey.maxDebt, urgentDebt*min(urgency, 1+max(urgency-1, 0)/erasureRampDelays))
 	switch urgent := &survey.erasure; {
 	case urgency < 1:
 	case state.isCompacting:

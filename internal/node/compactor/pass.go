@@ -45,16 +45,15 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 	}
 	c.refreshProtectedBytes(g)
 	c.refreshUnstableBytes(g)
-	survey.maxDebt = max(survey.maxDebt, c.getDebtAfterReading(g, state.passRawBytes))
-	isReady := !c.hasHungRead(g) && (c.prepareCompaction(g) || c.needsSampling(g))
+	debt, isPostponed := c.updateDebt(g)
+	isReady := !isPostponed && !c.hasHungRead(g) && (c.prepareCompaction(g) || c.needsSampling(g))
+	if isReady || state.isCompacting || len(g.GetGaps()) == 0 {
+		survey.maxDebt = max(survey.maxDebt, debt)
+	}
 	if isReady && (survey.next == nil || c.isCompactedBefore(g, survey.next)) {
 		survey.next = g
 	}
 	c.surveyErasure(g, isReady, survey)
-	if len(g.GetGaps()) > 0 && (isReady || state.isCompacting) {
-		// Backfill outranks compaction until the replica approaches the bound at which it would drop records.
-		survey.maxDebt = max(survey.maxDebt, min(c.GetCompactionPressure(g), 2*c.getCatchUpBoundShare(g)-1))
-	}
 }
 
 // StartNextCompaction starts the pass or sampling run that survey has selected, if fewer than MaxCompactionCount run.

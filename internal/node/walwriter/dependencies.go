@@ -21,8 +21,7 @@ type CatchUp interface {
 // Scheduler is implemented by iosched.Scheduler.
 type Scheduler interface {
 	GetWALDelay() time.Duration
-	ObserveWALCompression(savedBytes int)
-	ObserveWALDone(usage vfs.Usage, duration time.Duration)
+	ObserveWALDone(usage vfs.Usage)
 	ObserveWALStart()
 }
 

@@ -87,8 +87,7 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 		usage.Add(appendUsage)
 		duration, freeBytes = w.Loop.Now()-start, log.GetFreeBytes()
 	}, func() {
-		w.Scheduler.ObserveWALCompression(w.omitted.writing + len(w.writing) - len(payload))
-		w.Scheduler.ObserveWALDone(usage, duration)
+		w.Scheduler.ObserveWALDone(usage)
 		if err != nil && w.writeError == nil {
 			w.Logger.Error("WAL write failed; retrying", "error", err)
 		}

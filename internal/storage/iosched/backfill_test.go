@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/load"
 	"pacelog/internal/storage/vfs"
 )
 
@@ -15,25 +16,36 @@ func TestCompactionYieldsToBackfillWritesButProgresses(t *testing.T) {
 	node.saturateClass(BackfillWrite)
 	node.saturateClass(Compaction)
 	node.clock.RunFor(duration)
-	require.InEpsilon(t, guaranteedRate, node.getBytes(Compaction)/duration.Seconds(), 0.3)
+	require.Greater(t, node.getBytes(Compaction)/duration.Seconds(), float64(guaranteedRate))
+	require.Less(t, node.getBytes(Compaction), node.getBytes(BackfillWrite)/25)
 }
 
-func TestOperationsAreSplitOnlyOnASlowDeviceWithBulkWork(t *testing.T) {
-	getLimit := func(disk device, class Class) int {
+func TestCompactionUsesASlowDiskThatABackfillLeavesIdle(t *testing.T) {
+	const duration = 20 * time.Second
+	node := newTestNode(newQueueDevice(100*mebibyte, 3*time.Millisecond), getConstant(mebibyte))
+	node.saturateClass(Compaction)
+	for range 2 * duration / time.Second {
+		node.submitJob(BackfillRead, vfs.Usage{ReadBytes: 128 << 10}, func() {})
+		node.clock.RunFor(time.Second / 2)
+	}
+	require.Greater(t, node.getBytes(Compaction)/duration.Seconds(), 60.0*mebibyte)
+}
+
+func TestOperationsAreSplitByTheirDeviceTimeUntilTheFlushLags(t *testing.T) {
+	getLimit := func(disk device, flushPressure float64) int {
 		node := newTestNode(disk, getConstant(mebibyte))
-		node.saturateClass(class)
+		node.saturateClass(BackfillRead)
 		node.clock.RunFor(5 * time.Second)
+		node.scheduler.SetPressure(Flush, flushPressure)
+		node.setRedundancy(load.Needed)
 		return node.scheduler.GetMaxOperationBytes()
 	}
-	newSlowDisk := func() device { return newQueueDevice(20*mebibyte, 4*time.Millisecond) }
-	for _, class := range []Class{BackfillRead, Compaction} {
-		require.InDelta(t, 96<<10, getLimit(newSlowDisk(), class), 32<<10, class)
-		require.Zero(t, getLimit(newThrottledDevice(getConstant(20*mebibyte)), class), class)
-	}
-	require.Zero(t, getLimit(newSlowDisk(), Flush))
+	require.InDelta(t, 128<<10, getLimit(newQueueDevice(20*mebibyte, 4*time.Millisecond), 0), 16<<10)
+	require.Greater(t, getLimit(newThrottledDevice(getConstant(20*mebibyte)), 0), mebibyte)
+	require.Zero(t, getLimit(newQueueDevice(20*mebibyte, 4*time.Millisecond), maxYieldingPressure))
 }
 
-func TestUnpacedJobsWaitDuringABackfillUntilTheFlushLags(t *testing.T) {
+func TestUnpacedJobsWaitUntilAppendsQueueOrTheFlushLags(t *testing.T) {
 	countStartedJobs := func(prepare func(*Scheduler)) (startedCount int) {
 		node := newTestNode(newQueueDevice(20*mebibyte, 4*time.Millisecond), getConstant(mebibyte))
 		prepare(node.scheduler)
@@ -46,7 +58,7 @@ func TestUnpacedJobsWaitDuringABackfillUntilTheFlushLags(t *testing.T) {
 		node.clock.RunFor(time.Millisecond)
 		return startedCount
 	}
-	require.Equal(t, 10, countStartedJobs(func(*Scheduler) {}))
-	require.Equal(t, 1, countStartedJobs((*Scheduler).NoteBackfill))
-	require.Equal(t, 10, countStartedJobs(func(s *Scheduler) { s.NoteBackfill(); s.SetPressure(Flush, maxYieldingPressure) }))
+	require.Equal(t, 1, countStartedJobs(func(*Scheduler) {}))
+	require.Equal(t, 10, countStartedJobs(func(s *Scheduler) { s.ObserveLoad(load.Load{Budget: s.budget, QueueDelay: time.Second}) }))
+	require.Equal(t, 10, countStartedJobs(func(s *Scheduler) { s.SetPressure(Flush, maxYieldingPressure) }))
 }

@@ -1,6 +1,7 @@
 package iosched
 
 import (
+	"math"
 	"time"
 
 	"pacelog/internal/storage/vfs"
@@ -23,13 +24,12 @@ const (
 	ClassCount
 )
 
-// direction selects a limiter. Kernel throttles have separate read and write budgets.
+// direction tells the classes that share a throttle with the WAL. The kernel has separate read and write budgets.
 type direction uint8
 
 const (
 	read direction = iota
 	write
-	directionCount
 )
 
 var classProperties = [ClassCount]struct {
@@ -41,7 +41,7 @@ var classProperties = [ClassCount]struct {
 	BackfillRead:  {"backfill_read", 16, read},
 	BackfillWrite: {"backfill_write", 16, write},
 	ColdRead:      {"cold_read", 4, read},
-	Compaction:    {"compaction", 1, write},
+	Compaction:    {"compaction", 0.5, write},
 	Deletion:      {"deletion", 2, write},
 	Scrub:         {"scrub", 0.25, read},
 	DeferredRead:  {"deferred_read", 1, read},
@@ -53,8 +53,25 @@ func (c Class) isDeferrable() bool {
 	return c == Compaction || c == Scrub || c == DeferredRead || c == DeferredWrite
 }
 
-// isAwaited reports that a replica or a client waits for the class. The others have pressure, or no deadline.
+// isAwaited reports that a replica or a client waits for the class.
 func (c Class) isAwaited() bool { return c == BackfillRead || c == BackfillWrite || c == ColdRead }
+
+// getWeight rises geometrically with pressure. A deferrable class stays near flushWeight, so it cannot starve the flush. A
+// lagging flush in turn leaves each class a guaranteed share.
+func (c Class) getWeight(pressure, flushWeight float64) float64 {
+	weight := classProperties[c].weight
+	if c == DeferredRead || c == DeferredWrite {
+		flushWeight /= 2 // they are two halves of one task
+	}
+	switch {
+	case !c.isDeferrable():
+		return max(weight*math.Pow(maxWeight/weight, pressure), minAwaitedShare*flushWeight)
+	case pressure >= urgentPressure:
+		return flushWeight * math.Pow(maxUrgentShare, (pressure-urgentPressure)/(1-urgentPressure))
+	}
+	progress := max(pressure-minDeferrablePressure, 0) / (urgentPressure - minDeferrablePressure)
+	return max(weight*math.Pow(flushWeight/weight, progress), minDeferrableShare*flushWeight)
+}
 
 // String returns the class's name in metrics.
 func (c Class) String() string { return classProperties[c].name }
@@ -68,12 +85,20 @@ type Job struct {
 }
 
 const (
-	// minJobCost is the least charge for a job in bytes, which bounds the rate of operations.
-	minJobCost = 16 << 10
-	// guaranteedRate is the bytes per second that a waiting class gets however slow the WAL is.
-	guaranteedRate = 256 << 10
-	// maxPressureWeight multiplies the weight of a class at pressure 1.
-	maxPressureWeight = 32
+	// maxWeight is that of a class that is not deferrable at pressure 1.
+	maxWeight = 1024
+	// A deferrable class reaches the weight of the flush between these pressures, so that it is not deferred until appends are refused.
+	minDeferrablePressure = 0.15
+	urgentPressure        = 0.5
+	// maxUrgentShare is the multiple of the flush's weight that it has at pressure 1.
+	maxUrgentShare = 8
+	// The least weights, as shares of the flush's.
+	minAwaitedShare    = 1.0 / 16
+	minDeferrableShare = 1.0 / 128
+	// minEstimateFactor bounds the correction of estimates that were too high, because some in the class may be exact.
+	minEstimateFactor = 0.5
+	// estimateDecay is the weight that the earlier jobs of a class keep in the correction of its estimates.
+	estimateDecay = 0.95
 )
 
 // classQueue is the waiting and running work of one class.
@@ -81,11 +106,16 @@ type classQueue struct {
 	jobs         []Job
 	runningCount int
 	pressure     float64
+	weight       float64
 	isUnpaced    bool
-	// virtualTime is the cost served divided by the weight. The waiting class with the lowest goes next.
+	// virtualTime is the device time served, divided by the weight. The waiting class with the lowest goes next.
 	virtualTime float64
-	// guaranteedTime is when the class may start a job regardless of the limiters.
-	guaranteedTime time.Duration
+	// The decaying sums of the device time that submitters estimated, and that their jobs used.
+	nominalTime, usedTime time.Duration
+
+	// The latest job's start and estimated size.
+	startTime    time.Duration
+	startedBytes int64
 }
 
 func (q *classQueue) popJob() Job {
@@ -95,17 +125,15 @@ func (q *classQueue) popJob() Job {
 	return job
 }
 
-func (q *classQueue) hasPacedJobs() bool { return !q.isUnpaced && len(q.jobs)+q.runningCount > 0 }
-
-// hasGuaranteedSlot bounds the jobs that bypass the window: one, and more as pressure rises.
-func (q *classQueue) hasGuaranteedSlot() bool { return q.runningCount <= int(8*q.pressure) }
-
-func getEstimatedCost(job Job) int64 { return max(int64(job.EstimatedBytes), minJobCost) }
-
-func getCosts(usage vfs.Usage, syncBytes int64) [directionCount]int64 {
-	return [directionCount]int64{read: usage.ReadBytes, write: usage.WrittenBytes + usage.SyncCount*syncBytes}
+func (q *classQueue) recordEstimate(nominalTime, usedTime time.Duration) {
+	q.nominalTime = scaleDuration(q.nominalTime, estimateDecay) + nominalTime
+	q.usedTime = scaleDuration(q.usedTime, estimateDecay) + usedTime
 }
 
-func getTransferTime(bytes int64, bytesPerSecond float64) time.Duration {
-	return time.Duration(float64(bytes) / bytesPerSecond * float64(time.Second))
+// getEstimateFactor corrects for the syncs and reads that submitters cannot foresee.
+func (q *classQueue) getEstimateFactor() float64 {
+	if q.nominalTime == 0 {
+		return 1
+	}
+	return max(float64(q.usedTime)/float64(q.nominalTime), minEstimateFactor)
 }

@@ -85,6 +85,10 @@ func newTestNode(disk device, getLiveBytesPerSecond func(time.Duration) float64)
 	var batchStart time.Duration
 	var writeWAL func()
 	writeWAL = func() {
+		if delay := n.scheduler.GetWALDelay(); delay > 0 {
+			n.clock.After(min(delay, 500*time.Microsecond), writeWAL) // a node asks again after each task
+			return
+		}
 		start := n.clock.Now()
 		usage := vfs.Usage{WrittenBytes: int64(getLiveBytesPerSecond(start) * (start - batchStart).Seconds()), SyncCount: 1}
 		end := disk(start, usage)
@@ -93,12 +97,19 @@ func newTestNode(disk device, getLiveBytesPerSecond func(time.Duration) float64)
 		}
 		n.scheduler.ObserveWALStart()
 		n.clock.After(end-start, func() {
-			n.scheduler.ObserveWALDone(usage, end-start)
-			n.clock.After(n.scheduler.GetWALDelay(), writeWAL)
+			n.scheduler.ObserveWALDone(usage)
+			writeWAL()
 		})
 	}
 	writeWAL()
 	return n
+}
+
+func (n *testNode) submitJob(class Class, usage vfs.Usage, done func()) {
+	n.scheduler.SubmitJob(Job{Class: class, EstimatedBytes: int(usage.ReadBytes + usage.WrittenBytes), Done: done, Run: func() vfs.Usage {
+		n.doneTime = n.device(n.clock.Now(), usage)
+		return usage
+	}})
 }
 
 // saturateClass keeps several jobs of class outstanding, sized as backfill sizes them.
@@ -110,10 +121,7 @@ func (n *testNode) saturateClass(class Class) {
 		if classProperties[class].direction == read {
 			usage = vfs.Usage{ReadBytes: bytes}
 		}
-		n.scheduler.SubmitJob(Job{Class: class, EstimatedBytes: int(bytes), Done: submitJob, Run: func() vfs.Usage {
-			n.doneTime = n.device(n.clock.Now(), usage)
-			return usage
-		}})
+		n.submitJob(class, usage, submitJob)
 	}
 	for range 12 {
 		submitJob()

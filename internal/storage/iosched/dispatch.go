@@ -5,121 +5,90 @@ import (
 	"slices"
 	"time"
 
+	"pacelog/internal/load"
 	"pacelog/internal/storage/vfs"
 )
 
+const (
+	// maxRunningJobs bounds the goroutines that block on the disk. One class may have maxClassJobs of them, so that reads
+	// which wait for a throttle leave some to the flush.
+	maxRunningJobs = 48
+	maxClassJobs   = 16
+	// guaranteedRate is the bytes per second that a class gets while it yields, or while the WAL alone exceeds a throttle.
+	guaranteedRate = 256 << 10
+	// expiryFactor times a job's predicted latency is when it should have completed.
+	expiryFactor = 2
+)
+
+// runningJob is a paced job between its start and its completion.
+type runningJob struct {
+	class                 Class
+	estimatedBytes        int64
+	estimatedTime         time.Duration
+	operation             operation
+	startTime, expiryTime time.Duration
+	isQueued              bool          // it counts in the window
+	overdueTime           time.Duration // 0 while it counts as running
+}
+
 func (s *Scheduler) dispatchJobs() {
 	now := s.loop.Now()
-	// A stall ends the interval early, or the next slice of a throttle would stall as well.
-	if elapsed := now - s.intervalStart; elapsed >= controlInterval || (elapsed >= minInterval && s.longestWALWrite > s.controller.detector.getThreshold()) {
-		s.controller.duty.adjustLevel(elapsed, s.isBackfillRunning())
-		s.finishInterval(now)
-	}
+	s.advanceClock(now)
+	s.releaseOvertakenJobs(now)
 	for s.runningCount < maxRunningJobs {
-		class, startTime := s.selectClass(now)
-		if startTime > now {
-			s.scheduleWakeup(now, startTime)
+		class, wakeupTime := s.selectClass(now)
+		if class == ClassCount {
+			s.scheduleWakeup(now, wakeupTime)
 			return
 		}
 		s.startJob(now, s.queues[class].popJob())
 	}
 }
 
-// selectClass returns the class whose job can start first and when, or never if only a completion can
-// change that.
-func (s *Scheduler) selectClass(now time.Duration) (selected Class, startTime time.Duration) {
-	startTime = never
-	nextByDirection := [directionCount]Class{ClassCount, ClassCount}
+// advanceClock precedes each change of the queues.
+func (s *Scheduler) advanceClock(now time.Duration) {
+	if now > s.clockTime {
+		s.recentRate *= math.Exp(-float64(now-s.clockTime) / float64(s.getRatePeriod()))
+		s.throttle.advanceClock(now, now-s.clockTime, s.pendingWriteCount > 0)
+		s.clockTime = now
+	}
+}
+
+// selectClass returns the class whose job starts now. Otherwise it returns ClassCount, and when to try again if no
+// operation starts or completes before. The class whose turn it is keeps it, or small jobs would keep a large one out.
+func (s *Scheduler) selectClass(now time.Duration) (selected Class, wakeupTime time.Duration) {
+	selected, wakeupTime = ClassCount, never
 	for class := range ClassCount {
 		queue := &s.queues[class]
-		if len(queue.jobs) == 0 {
-			continue
-		}
-		if queue.isUnpaced {
-			return class, now
-		}
-		if class != Flush && queue.pressure < maxYieldingPressure && s.controller.ambient.isProbing(now) {
-			startTime = min(startTime, s.controller.ambient.probeStart+probeDuration)
-			continue
-		}
-		if guaranteedTime := s.getGuaranteedTime(now, class); guaranteedTime < startTime {
-			selected, startTime = class, guaranteedTime
-		}
-		// Weights protect neither queued appends nor backfill reads: compaction does not wait for the read limiter.
-		if class.isDeferrable() && (now < s.yieldEndTime || s.isDiskNeededByBackfill()) && queue.pressure < maxYieldingPressure {
-			continue
-		}
-		if class.isBackfill() && now < s.controller.duty.resumeTime && queue.pressure < maxYieldingPressure {
-			if s.controller.duty.resumeTime < startTime {
-				selected, startTime = class, s.controller.duty.resumeTime
-			}
-			continue
-		}
-		next := &nextByDirection[classProperties[class].direction]
-		if *next == ClassCount || queue.virtualTime < s.queues[*next].virtualTime {
-			*next = class
+		switch {
+		case len(queue.jobs) == 0:
+		case queue.isUnpaced:
+			return class, never
+		case queue.runningCount >= maxClassJobs:
+		case s.getReadyTime(now, class) > now:
+			wakeupTime = min(wakeupTime, s.getReadyTime(now, class))
+		case selected == ClassCount || queue.virtualTime < s.queues[selected].virtualTime:
+			selected = class
 		}
 	}
-	// Nothing is added behind a late WAL write, except a lagging flush, unless writes are late without jobs too.
-	isWALLate := s.walStartTime != 0 && s.controller.isWALLate(now-s.walStartTime)
-	for index, class := range nextByDirection {
-		if class == ClassCount || (isWALLate && (class != Flush || s.queues[Flush].pressure == 0)) {
-			continue
-		}
-		own, rival := direction(index), nextByDirection[directionCount-1-direction(index)]
-		if !s.hasRoom(class, s.getRivalShare(own)) || (rival != ClassCount && s.isOwedWindow(now, rival, class)) {
-			continue
-		}
-		if class == Flush && s.limiters[own].isOwedWALShare(now-s.intervalStart) {
-			return class, now
-		}
-		if s.limiters[own].getReadyTime() < startTime {
-			selected, startTime = class, s.limiters[own].getReadyTime()
-		}
+	if selected != ClassCount && !s.hasRoom(now, selected) {
+		selected = ClassCount
 	}
-	return selected, startTime
+	return selected, wakeupTime
 }
 
-// getGuaranteedTime returns when the next job of class may start regardless of the limiters, or never.
-func (s *Scheduler) getGuaranteedTime(now time.Duration, class Class) time.Duration {
+// getReadyTime returns when a throttle and waiting appends let the next job of class start.
+func (s *Scheduler) getReadyTime(now time.Duration, class Class) (readyTime time.Duration) {
 	queue := &s.queues[class]
-	switch {
-	case !queue.hasGuaranteedSlot():
-		return never
-	case now < s.backfillEndTime && queue.pressure < maxYieldingPressure &&
-		!s.hasRoom(class, s.getRivalShare(classProperties[class].direction)):
-		return queue.guaranteedTime + backfillTimeout // backfill keeps the window full, so the job waits for a vacancy
+	if classProperties[class].direction == write && s.throttle.limit > 0 && s.load.Redundancy != load.Unused {
+		// The WAL alone can exceed the throttle's rate, so each class has a share that does not wait for the bucket.
+		rate := guaranteedRate + pressureFactor*queue.pressure*queue.pressure*s.throttle.limit
+		readyTime = min(s.throttle.getReadyTime(), queue.startTime+getTransferTime(queue.startedBytes, rate))
 	}
-	return queue.guaranteedTime
-}
-
-// isOwedWindow reports that class is ahead of rival, which has the other direction, and that nothing but
-// rival's direction keeps it from starting. Without this, small jobs would keep a large one out for good.
-func (s *Scheduler) isOwedWindow(now time.Duration, class, rival Class) bool {
-	return s.queues[class].virtualTime < s.queues[rival].virtualTime &&
-		s.limiters[classProperties[class].direction].getReadyTime() <= now && s.hasRoom(class, 0)
-}
-
-// getRivalShare returns the part of the window that the other direction takes. That is none once a WAL
-// write has overtaken its jobs, which shows that they wait in a queue of their own.
-func (s *Scheduler) getRivalShare(own direction) float64 {
-	rival := directionCount - 1 - own
-	if s.limiters[rival].startTime < s.finishedWALStartTime {
-		return 0
+	if class.isDeferrable() && now < s.yieldEndTime && queue.pressure < maxYieldingPressure {
+		readyTime = max(readyTime, min(queue.startTime+getTransferTime(queue.startedBytes, guaranteedRate), s.yieldEndTime))
 	}
-	return s.getWindowShare(rival, 0)
-}
-
-// hasRoom admits a job of any size into an empty window.
-func (s *Scheduler) hasRoom(class Class, rivalShare float64) bool {
-	own := classProperties[class].direction
-	return (s.limiters[own].runningBytes == 0 && rivalShare == 0) ||
-		s.getWindowShare(own, getEstimatedCost(s.queues[class].jobs[0]))+rivalShare <= 1
-}
-
-// getWindowShare returns the part of a direction's window that its running jobs and addedBytes take.
-func (s *Scheduler) getWindowShare(of direction, addedBytes int64) float64 {
-	return float64(s.limiters[of].runningBytes+addedBytes) / float64(max(s.controller.getWindowBytes(of), 1))
+	return readyTime
 }
 
 func (s *Scheduler) scheduleWakeup(now, wakeupTime time.Duration) {
@@ -135,64 +104,94 @@ func (s *Scheduler) scheduleWakeup(now, wakeupTime time.Duration) {
 	})
 }
 
+// getNominalTime returns the device time of job if its submitter's estimate is exact.
+func (s *Scheduler) getNominalTime(job Job) time.Duration {
+	return s.model.device.GetTime(float64(job.EstimatedBytes), 1, 0)
+}
+
+func (s *Scheduler) estimateTime(job Job) time.Duration {
+	return scaleDuration(s.getNominalTime(job), s.queues[job.Class].getEstimateFactor())
+}
+
 func (s *Scheduler) startJob(now time.Duration, job Job) {
-	queue, limiter := &s.queues[job.Class], &s.limiters[classProperties[job.Class].direction]
-	if job.Class.isBackfill() {
-		s.NoteBackfill()
+	queue := &s.queues[job.Class]
+	running := &runningJob{
+		class: job.Class, estimatedBytes: int64(job.EstimatedBytes), estimatedTime: s.estimateTime(job),
+		startTime: now, isQueued: true,
 	}
-	estimate := getEstimatedCost(job)
-	s.virtualTime = max(s.virtualTime, queue.virtualTime)
-	s.chargeClass(job.Class, estimate)
-	queue.guaranteedTime = now + getTransferTime(estimate, s.getGuaranteedRate(job.Class))
-	queue.runningCount++
-	s.runningCount++
-	limiter.runningBytes, limiter.startTime = limiter.runningBytes+estimate, now
-	limiter.chargeBytes(now, estimate)
-	running := &runningJob{class: job.Class, estimatedCost: estimate, startTime: now}
+	s.model.startOperation(now, &running.operation)
+	s.queuedCount, s.queuedTime, s.queuedBytes = s.queuedCount+1, s.queuedTime+running.estimatedTime, s.queuedBytes+running.estimatedBytes
+	running.expiryTime = now + expiryFactor*(s.queuedTime+s.wal.meanTime)
 	s.runningJobs = append(s.runningJobs, running)
+	s.runningCount++
+	s.wal.hasJobStarted = true
+	queue.runningCount++
+	queue.startTime, queue.startedBytes = now, running.estimatedBytes
+	s.virtualTime = max(s.virtualTime, queue.virtualTime)
+	s.chargeClass(job.Class, running.estimatedTime)
+	if classProperties[job.Class].direction == write {
+		s.throttle.chargeBytes(running.estimatedBytes)
+	}
 	var usage vfs.Usage
 	s.loop.Go(func() { usage = job.Run() }, func() {
-		s.runningJobs = slices.DeleteFunc(s.runningJobs, func(other *runningJob) bool { return other == running })
-		if running.overdueTime == 0 {
-			s.releaseWindow(running)
-		}
-		if job.Class.isBackfill() && !s.controller.ambient.isDominant {
-			s.controller.duty.recordJob(running.startTime, s.loop.Now())
-		}
-		s.settleJob(job, usage)
+		s.settleJob(job, running, usage)
 		job.Done()
 		s.dispatchJobs()
 	})
 }
 
-// settleJob replaces the estimate that startJob charged by the measured usage.
-func (s *Scheduler) settleJob(job Job, usage vfs.Usage) {
+// settleJob replaces the estimates that startJob charged by the measured usage.
+func (s *Scheduler) settleJob(job Job, running *runningJob, usage vfs.Usage) {
+	now := s.loop.Now()
+	s.advanceClock(now)
+	s.runningJobs = slices.DeleteFunc(s.runningJobs, func(other *runningJob) bool { return other == running })
+	s.releaseWindow(running)
+	if running.overdueTime == 0 {
+		s.releaseSlot(running)
+	}
+	usedTime := getWork(usage).getTime(s.model.device)
+	s.queues[job.Class].recordEstimate(s.getNominalTime(job), usedTime)
+	s.chargeClass(job.Class, usedTime-running.estimatedTime)
+	s.throttle.chargeBytes(usage.WrittenBytes)
+	if classProperties[job.Class].direction == write {
+		s.pendingWriteCount--
+		s.throttle.chargeBytes(-running.estimatedBytes)
+	}
 	s.status.UsageByClass[job.Class].Add(usage)
-	costs, estimate := getCosts(usage, int64(s.GetSyncBytes())), getEstimatedCost(job)
-	own := classProperties[job.Class].direction
-	costs[own] = max(costs[own], minJobCost)
-	s.chargeClass(job.Class, costs[read]+costs[write]-estimate)
-	for index, cost := range costs {
-		limiter := &s.limiters[index]
-		limiter.completedBytes += cost
-		if direction(index) == own {
-			cost -= estimate
+	s.recordCompletion(now, &running.operation, usage)
+}
+
+func (s *Scheduler) releaseSlot(job *runningJob) {
+	s.queues[job.class].runningCount--
+	s.runningCount--
+}
+
+// recordCompletion passes any completed operation to the measurements, and returns the delay that the model does not explain.
+func (s *Scheduler) recordCompletion(now time.Duration, finished *operation, usage vfs.Usage) time.Duration {
+	s.recentRate += float64(usage.ReadBytes+usage.WrittenBytes) / s.getRatePeriod().Seconds()
+	s.throttle.recordWrite(usage.WrittenBytes)
+	previousRate := s.model.device.BytesPerSecond
+	delay := s.model.finishOperation(now, finished, getWork(usage), s.wal.ambientDelay)
+	if s.model.device.BytesPerSecond < previousRate/maxProbeFactor {
+		s.throttle.forgetLimit() // the device itself has slowed, which looked like stalls
+	}
+	return delay
+}
+
+func (s *Scheduler) chargeClass(class Class, deviceTime time.Duration) {
+	s.queues[class].virtualTime += float64(deviceTime) / s.queues[class].weight
+}
+
+// updateWeights also reprices what each class has used in advance. Otherwise one job at a low weight could keep
+// its class waiting long after it has become urgent.
+func (s *Scheduler) updateWeights() {
+	flushWeight := Flush.getWeight(s.queues[Flush].pressure, 0)
+	for class := range ClassCount {
+		queue := &s.queues[class]
+		weight := class.getWeight(queue.pressure, flushWeight)
+		if lead := queue.virtualTime - s.virtualTime; lead > 0 {
+			queue.virtualTime = s.virtualTime + lead*queue.weight/weight
 		}
-		limiter.chargeBytes(s.loop.Now(), cost)
+		queue.weight = weight
 	}
-}
-
-func (s *Scheduler) chargeClass(class Class, cost int64) {
-	queue := &s.queues[class]
-	queue.virtualTime += float64(cost) / (classProperties[class].weight * math.Pow(maxPressureWeight, queue.pressure))
-}
-
-// getGuaranteedRate lets a class under pressure keep up with the WAL, whose bytes are its input.
-func (s *Scheduler) getGuaranteedRate(class Class) float64 {
-	pressure := s.queues[class].pressure
-	inputRate := s.controller.rates[write].meanWALThroughput
-	if class == Flush {
-		inputRate = max(inputRate, initialRate/4) // a full WAL has no throughput until the flush releases it
-	}
-	return guaranteedRate + 4*pressure*pressure*inputRate
 }

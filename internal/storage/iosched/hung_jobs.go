@@ -6,25 +6,11 @@ import (
 )
 
 const (
-	// A read that has run for overdueTimeout leaves the window, so that it does not block the reads of other files.
+	// A read that has run for overdueTimeout gives up its slot, so that it does not block the reads of other files.
 	overdueTimeout = 5 * time.Second
 	// HungReadTimeout is when it counts as a problem of the disk.
 	HungReadTimeout = 3 * overdueTimeout
 )
-
-// runningJob is a paced job between its start and its completion.
-type runningJob struct {
-	class         Class
-	estimatedCost int64
-	startTime     time.Duration
-	overdueTime   time.Duration // 0 while the job is in the window
-}
-
-func (s *Scheduler) releaseWindow(job *runningJob) {
-	s.queues[job.class].runningCount--
-	s.runningCount--
-	s.limiters[classProperties[job.class].direction].runningBytes -= job.estimatedCost
-}
 
 // mayRead also holds for the classes that are paced as writes, but have jobs that read.
 func (c Class) mayRead() bool {
@@ -36,9 +22,10 @@ func (c Class) mayRead() bool {
 func (s *Scheduler) releaseOverdueReads() {
 	for _, job := range s.runningJobs {
 		if job.overdueTime == 0 && job.class.mayRead() &&
-			s.finishedWALStartTime-job.startTime > overdueTimeout && len(s.runningJobs)-s.runningCount < maxRunningJobs {
+			s.wal.finishedStartTime-job.startTime > overdueTimeout && len(s.runningJobs)-s.runningCount < maxRunningJobs {
 			job.overdueTime = s.loop.Now()
 			s.releaseWindow(job)
+			s.releaseSlot(job)
 		}
 	}
 }

@@ -1,7 +1,8 @@
-// Package iosched paces all disk work of a node other than the WAL, so that the WAL goes first.
+// Package iosched divides the time of a node's disk between the WAL and all other work.
 //
-// Reads and writes each have a byte rate, learned from the duration of WAL writes, and a window that
-// follows from the rate. Classes share both by weight, and each has a guaranteed minimum.
+// A model (model.go) predicts each operation's device time from costs that it learns from completed ones. Jobs fill the
+// time until the next WAL write (window.go), whose period follows from the cost of a sync (wal.go). Classes share that time
+// by weight (dispatch.go). Behind a token bucket, writes also stay below its rate (throttle.go). See journal/device-time.md.
 package iosched
 
 import (
@@ -16,162 +17,137 @@ import (
 
 const (
 	defaultLatencyTarget = 50 * time.Millisecond
-	// maxRunningJobs bounds the goroutines that block on the disk.
-	maxRunningJobs = 32
-	// maxSyncBytes bounds the charge for a sync. That charge follows the rate and counts as throughput, so
-	// syncs that overlap would otherwise raise the rate without limit.
+	// maxSyncBytes bounds GetSyncBytes, because the syncs of a fast device overlap.
 	maxSyncBytes = 256 << 10
 	// maxYieldingPressure is the pressure from which a class no longer yields, because admission would slow appends.
 	maxYieldingPressure = load.BacklogThreshold
-	never               = time.Duration(math.MaxInt64)
+	// yieldDuration is how long deferrable classes yield after appends have waited for admission, or an awaited job was late.
+	yieldDuration   = 100 * time.Millisecond
+	activityTimeout = time.Second
+	never           = time.Duration(math.MaxInt64)
 )
 
-// Status is a snapshot for reports and for the leadership policy.
+// Status is a snapshot for reports.
 type Status struct {
 	UsageByClass [ClassCount]vfs.Usage `json:"usage_by_class"`
 	WALUsage     vfs.Usage             `json:"wal_usage"`
-	// The current limits. The write limit includes the WAL.
+	// The measured bandwidth. A throttle lowers that of writes, which includes the WAL.
 	ReadBytesPerSecond  float64 `json:"read_limit_bytes_per_second"`
 	WriteBytesPerSecond float64 `json:"write_limit_bytes_per_second"`
-	// WALBaseline is the duration of a slow WAL write under light background load.
+	// WALBaseline is the duration of a WAL write without background work.
 	WALBaseline time.Duration `json:"wal_baseline_ns"`
 	// WALSpacing is the least time from the start of one WAL write to the next.
 	WALSpacing time.Duration `json:"wal_spacing_ns"`
-	// StallCount counts the control intervals in which background work delayed the WAL beyond its budget.
+	// StallCount counts the stalls of the WAL that lowered the rate of writes.
 	StallCount int64 `json:"stall_count"`
 }
 
 // Scheduler belongs to the loop.
 type Scheduler struct {
-	loop       loop.Loop
-	queues     [ClassCount]classQueue
-	limiters   [directionCount]limiter
-	controller controller
-	status     Status
+	loop     loop.Loop
+	queues   [ClassCount]classQueue
+	model    model
+	throttle throttle
+	wal      walState
+	latency  latencyShare
+	status   Status
 
 	load              load.Load
-	backfillEndTime   time.Duration
+	budget            load.Budget // the disk's
 	maxOperationBytes atomic.Int64
 
-	virtualTime  float64 // of the job that started last
-	runningCount int     // of runningJobs that are not overdue
-	runningJobs  []*runningJob
-	yieldEndTime time.Duration // until when deferrable classes yield to queued appends
-	wakeupTime   time.Duration // of the earliest pending timer, or never
+	runningJobs       []*runningJob // in the order of their starts
+	runningCount      int           // of runningJobs that are not overdue
+	pendingWriteCount int           // of the waiting and running jobs of classes that write
+	// The running jobs that count in the window.
+	queuedCount int
+	queuedBytes int64
+	queuedTime  time.Duration
+	// recentRate is the moving average of the completed bytes per second, as of clockTime.
+	recentRate float64
+	clockTime  time.Duration
 
-	walStartTime         time.Duration // of the running WAL write, or 0
-	finishedWALStartTime time.Duration // of the previous one
-	intervalStart        time.Duration
-	longestWALWrite      time.Duration // in the current control interval
+	virtualTime    float64       // of the job that started last
+	yieldEndTime   time.Duration // until when deferrable classes yield
+	wakeupTime     time.Duration // of the earliest pending timer, or never
+	dispatchAction func()        // the method value of dispatchJobs, allocated once
 }
 
 // New returns an idle scheduler.
 func New(eventLoop loop.Loop) *Scheduler {
-	s := &Scheduler{loop: eventLoop, controller: newController(), wakeupTime: never, intervalStart: eventLoop.Now()}
+	s := &Scheduler{loop: eventLoop, model: model{device: initialDevice}, wakeupTime: never, clockTime: eventLoop.Now()}
+	s.dispatchAction, s.latency.share = s.dispatchJobs, initialLatencyShare
+	s.updateWeights()
 	s.ObserveLoad(load.Load{Budget: load.DivideTarget(defaultLatencyTarget)})
-	for index := range s.limiters {
-		s.limiters[index].limit = &s.controller.rates[index]
-	}
 	return s
 }
 
 // SubmitJob queues job. Jobs of one class start in order, and several may run at once.
 func (s *Scheduler) SubmitJob(job Job) {
+	s.advanceClock(s.loop.Now())
 	queue := &s.queues[job.Class]
 	if len(queue.jobs) == 0 {
-		// An idle class saves no share, and waits for the limiters before it uses its guarantee.
-		queue.virtualTime = max(queue.virtualTime, s.virtualTime)
-		wait := time.Duration((1 - queue.pressure) * (1 - queue.pressure) * float64(controlInterval))
-		queue.guaranteedTime = max(queue.guaranteedTime, s.loop.Now()+wait)
+		queue.virtualTime = max(queue.virtualTime, s.virtualTime) // an idle class saves no share
+	}
+	if classProperties[job.Class].direction == write {
+		s.pendingWriteCount++
 	}
 	queue.jobs = append(queue.jobs, job)
 	s.dispatchJobs()
 }
 
-// GetWALDelay returns how long the next WAL write should wait. It is 0 unless the disk has stalled
-// or serves a backfill.
-func (s *Scheduler) GetWALDelay() time.Duration { return s.controller.spacing.getDelay(s.loop.Now()) }
-
-// ObserveWALStart is called when a WAL write starts. One runs at a time.
-func (s *Scheduler) ObserveWALStart() {
-	s.walStartTime = s.loop.Now()
-	s.controller.spacing.recordStart(s.walStartTime, s.getBackfillWALPeriod())
-}
-
-// ObserveWALDone is called when that write has finished after duration.
-func (s *Scheduler) ObserveWALDone(usage vfs.Usage, duration time.Duration) {
-	s.finishedWALStartTime, s.walStartTime = s.walStartTime, 0
-	s.releaseOverdueReads()
-	s.status.WALUsage.Add(usage)
-	s.controller.detector.recordWrite(duration)
-	s.longestWALWrite = max(s.longestWALWrite, duration)
-	s.limiters[write].walBytes += usage.WrittenBytes
-	s.limiters[write].chargeBytes(s.loop.Now(), usage.WrittenBytes)
-	s.dispatchJobs()
-}
-
-// ObserveWALCompression takes the bytes that compression removed from a WAL write. They are input of the flush too.
-func (s *Scheduler) ObserveWALCompression(savedBytes int) {
-	s.limiters[write].savedBytes += int64(savedBytes)
-}
-
 // ObserveLoad is called in each tick. Deferrable classes yield while appends wait for admission.
 func (s *Scheduler) ObserveLoad(current load.Load) {
-	s.load = current
-	s.controller.observeLoad(current)
+	now := s.loop.Now()
+	s.latency.observeCommits(now, current.Commits)
+	s.load, s.budget = current, current.GetDiskBudget()
 	if current.IsSaturated() {
-		s.yieldEndTime = s.loop.Now() + controlInterval
+		s.yieldEndTime = now + yieldDuration
 	}
+	s.updateMaxOperationBytes()
 }
 
 // SetPressure tells how close a class's backlog is to refusing appends, from 0 to 1.
 func (s *Scheduler) SetPressure(class Class, pressure float64) {
-	s.queues[class].pressure = min(max(pressure, 0), 1)
+	if pressure = min(max(pressure, 0), 1); pressure != s.queues[class].pressure {
+		s.queues[class].pressure = pressure
+		s.updateWeights()
+	}
+}
+
+// IsClassActive reports that a job of class has started within activityTimeout.
+func (s *Scheduler) IsClassActive(class Class) bool {
+	startTime := s.queues[class].startTime
+	return startTime > 0 && s.loop.Now()-startTime < activityTimeout
 }
 
 // GetLatencyTarget returns the target that the WAL is held to, which redundancy raises.
-func (s *Scheduler) GetLatencyTarget() time.Duration { return s.controller.budget.Target }
+func (s *Scheduler) GetLatencyTarget() time.Duration { return s.budget.Target }
 
 // DisablePacing makes the jobs of class start at once. It serves the comparisons of catchup.Options.
 func (s *Scheduler) DisablePacing(class Class) { s.queues[class].isUnpaced = true }
 
-// GetWindowBytes returns how many bytes may be in progress in the direction of class. A larger job
-// runs alone and delays the WAL by more than the budget.
-func (s *Scheduler) GetWindowBytes(class Class) int64 {
-	if s.queues[class].isUnpaced {
-		return math.MaxInt32
+// GetDevice returns the measured costs. A confirmed throttle limits the bandwidth.
+func (s *Scheduler) GetDevice() load.Device {
+	device := s.model.device
+	if s.throttle.isConfirmed {
+		device.BytesPerSecond = min(device.BytesPerSecond, max(s.throttle.limit, s.throttle.getRate()))
 	}
-	return s.controller.getWindowBytes(classProperties[class].direction)
+	return device
 }
 
-// GetSyncBytes returns the charge for one sync: the bytes that could be written in its time. A job that
-// syncs adds it to EstimatedBytes.
+// GetSyncBytes returns the bytes that could be written in the time of one sync. A job that syncs adds it to EstimatedBytes.
 func (s *Scheduler) GetSyncBytes() int {
-	syncTime := min(s.controller.detector.serviceTime, s.controller.budget.Disk/2)
-	return min(int(s.controller.rates[write].rate*syncTime.Seconds()), maxSyncBytes)
+	return min(int(s.GetDevice().BytesPerSecond*s.model.device.SyncTime.Seconds()), maxSyncBytes)
 }
 
 // GetStatus returns the current figures.
 func (s *Scheduler) GetStatus() Status {
-	status, c := s.status, &s.controller
-	status.ReadBytesPerSecond, status.WriteBytesPerSecond = c.rates[read].rate, c.rates[write].rate
-	status.WALBaseline, status.WALSpacing, status.StallCount = c.detector.getUsualDuration(), c.spacing.period, c.stallCount
+	status := s.status
+	status.ReadBytesPerSecond, status.WriteBytesPerSecond = s.model.device.BytesPerSecond, s.GetDevice().BytesPerSecond
+	status.WALBaseline, status.WALSpacing, status.StallCount = s.wal.meanTime+s.wal.ambientDelay, s.getWALPeriod(), s.throttle.cutCount
 	return status
 }
 
-func (s *Scheduler) finishInterval(now time.Duration) {
-	measured := interval{longestWALWrite: s.longestWALWrite}
-	for index := range s.limiters {
-		measured.samples[index] = s.limiters[index].finishInterval(now - s.intervalStart)
-	}
-	for class := range ClassCount {
-		queue, sample := &s.queues[class], &measured.samples[classProperties[class].direction]
-		sample.hasBacklog = sample.hasBacklog || len(queue.jobs) > 0
-		sample.isAwaited = sample.isAwaited || class.isAwaited() && queue.hasPacedJobs()
-	}
-	measured.samples[write].flushPressure = s.queues[Flush].pressure
-	s.intervalStart, s.longestWALWrite = now, 0
-	s.controller.adjustLimits(now, measured)
-	s.limiters[write].forgiveDebt(now)
-	s.updateMaxOperationBytes()
-}
+// NoteBackfill has no effect.
+func (s *Scheduler) NoteBackfill() {}

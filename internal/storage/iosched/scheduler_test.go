@@ -25,7 +25,8 @@ func (n *testNode) setRedundancy(redundancy load.Redundancy) {
 
 // All times here are virtual, so the results are the same on any machine.
 func TestPacingUsesSpareBandwidthWithinTheLatencyTarget(t *testing.T) {
-	const duration = 20 * time.Second
+	// An unknown throttle shows itself only by stalls, which must end within discoveryTime.
+	const duration, discoveryTime = 20 * time.Second, 3 * time.Second
 	live := getConstant(15 * mebibyte)
 	throttle := getConstant(100 * mebibyte)
 	tests := []struct {
@@ -43,7 +44,7 @@ func TestPacingUsesSpareBandwidthWithinTheLatencyTarget(t *testing.T) {
 		{"throttle", newThrottledDevice(throttle), live, BackfillWrite, 78, 12 * time.Millisecond, 40 * time.Millisecond},
 		{"slow throttle", newThrottledDevice(getConstant(20 * mebibyte)), getConstant(3 * mebibyte), BackfillWrite, 15, 20 * time.Millisecond, 40 * time.Millisecond},
 		{"throttle with tripling traffic", newThrottledDevice(throttle), getStep(15*mebibyte, 45*mebibyte, duration/2), BackfillWrite, 62, 12 * time.Millisecond, 40 * time.Millisecond},
-		{"throttle that halves", newThrottledDevice(getStep(100*mebibyte, 50*mebibyte, duration/2)), live, BackfillWrite, 52, 20 * time.Millisecond, 50 * time.Millisecond},
+		{"throttle that halves", newThrottledDevice(getStep(100*mebibyte, 50*mebibyte, duration/2)), live, BackfillWrite, 52, 35 * time.Millisecond, throttleSlice},
 		{"throttle on operations", newOperationThrottledDevice(1000), live, BackfillWrite, 100, 25 * time.Millisecond, 50 * time.Millisecond},
 		{"throttle with noise", addNoise(newThrottledDevice(throttle), 20*time.Millisecond, 300*time.Millisecond), live, BackfillWrite, 70, 35 * time.Millisecond, 45 * time.Millisecond},
 	}
@@ -51,7 +52,10 @@ func TestPacingUsesSpareBandwidthWithinTheLatencyTarget(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			node := newTestNode(test.disk, test.live)
 			node.saturateClass(test.class)
-			node.clock.RunFor(duration)
+			node.clock.RunFor(discoveryTime)
+			require.Less(t, node.getLatencyQuantile(1), 5*throttleSlice/4)
+			node.latencies = nil
+			node.clock.RunFor(duration - discoveryTime)
 			rate := node.getBytes(test.class) / duration.Seconds() / mebibyte
 			p99, p999 := node.getLatencyQuantile(0.99), node.getLatencyQuantile(0.999)
 			t.Logf("%.1f MiB/s, p99 %v, p99.9 %v, maximum %v", rate, p99, p999, node.getLatencyQuantile(1))
@@ -106,7 +110,7 @@ func TestClassesShareByWeightAndPressure(t *testing.T) {
 		return node.getBytes(Deletion) / node.getBytes(BackfillWrite)
 	}
 	require.InEpsilon(t, 2.0/16, getRatio(0), 0.2)
-	require.InEpsilon(t, 4.0, getRatio(1), 0.2)
+	require.InEpsilon(t, maxWeight/16, getRatio(1), 0.2)
 }
 
 func TestEveryClassProgressesWhileTheWALIsAlwaysSlow(t *testing.T) {
@@ -157,13 +161,6 @@ func TestRedundantNodeTradesLatencyForBandwidthUntilItIsNeeded(t *testing.T) {
 	require.Less(t, node.getLatencyQuantile(0.99), 25*time.Millisecond)
 }
 
-func TestUnusedRateIsForgotten(t *testing.T) {
-	node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(15*mebibyte))
-	node.scheduler.controller.rates[write].rate = 1000 * mebibyte
-	node.clock.RunFor(30 * time.Second)
-	require.InEpsilon(t, 30*mebibyte, node.scheduler.GetStatus().WriteBytesPerSecond, 0.1)
-}
-
 func TestReadsAndWritesShareOneQueueByWeight(t *testing.T) {
 	node := newTestNode(newQueueDevice(100*mebibyte, time.Millisecond), getConstant(15*mebibyte))
 	node.saturateClass(Flush)
@@ -193,7 +190,7 @@ func TestUnusedWALLetsWritesSaturateAThrottleUntilItIsNeeded(t *testing.T) {
 	require.Greater(t, node.getBytes(BackfillWrite)/duration.Seconds(), 96.0*mebibyte)
 	require.Less(t, node.scheduler.GetStatus().WriteBytesPerSecond, 130.0*mebibyte, "a higher rate would only cause bursts")
 	node.setRedundancy(load.Needed)
-	node.clock.RunFor(controlInterval)
+	node.clock.RunFor(throttleSlice)
 	node.latencies = nil
 	writtenBytes := node.getBytes(BackfillWrite)
 	node.clock.RunFor(duration)
@@ -260,14 +257,17 @@ func TestCompactionYieldsToQueuedAppendsUntilItsDebtGrows(t *testing.T) {
 	require.Greater(t, measureRate(time.Second), 40.0*mebibyte)
 }
 
-func TestWALLeavesItsDelayBudgetToARunningBackfillRead(t *testing.T) {
-	const syncTime, duration = 4 * time.Millisecond, 2 * time.Second
-	node := newTestNode(newQueueDevice(100*mebibyte, syncTime), getConstant(mebibyte))
-	node.scheduler.SubmitJob(Job{Class: BackfillRead, Done: func() {}, Run: func() vfs.Usage {
-		node.doneTime = duration
-		return vfs.Usage{}
-	}})
-	node.clock.RunFor(duration)
-	period := load.DivideTarget(defaultLatencyTarget).Disk * 3 / 2
-	require.InEpsilon(t, int64(duration/period), node.scheduler.GetStatus().WALUsage.SyncCount, 0.1)
+func TestWALSyncsTakeASmallShareOfABusyDevice(t *testing.T) {
+	const duration = 5 * time.Second
+	getSyncShare := func(syncTime time.Duration, hasJobs bool) float64 {
+		node := newTestNode(newQueueDevice(100*mebibyte, syncTime), getConstant(mebibyte))
+		if hasJobs {
+			node.saturateClass(BackfillRead)
+		}
+		node.clock.RunFor(duration)
+		return float64(node.scheduler.GetStatus().WALUsage.SyncCount) * syncTime.Seconds() / duration.Seconds()
+	}
+	require.Less(t, getSyncShare(time.Millisecond, true), 0.11)
+	require.Less(t, getSyncShare(4*time.Millisecond, true), 0.27)
+	require.Greater(t, getSyncShare(4*time.Millisecond, false), 0.95, "the WAL must not wait for an idle device")
 }

@@ -1,0 +1,60 @@
+package iosched
+
+import (
+	"time"
+
+	"pacelog/internal/load"
+)
+
+const (
+	// The bounds and the initial value of latencyShare.share.
+	minLatencyShare     = 0.15
+	initialLatencyShare = 0.5
+	maxLatencyShare     = 0.85
+	// allowedLateShare of the appends may be late, because the latency target is a p99.
+	allowedLateShare = 0.005
+	// latencyShareGain is the growth of the share per second. It falls up to maxDecreaseFactor times as fast.
+	latencyShareGain  = 0.06
+	maxDecreaseFactor = 12
+	// maxObservedTime bounds the time that one observation stands for.
+	maxObservedTime = 100 * time.Millisecond
+	// commitLifetime is how long a commit shows that the node can see the latency of whole appends.
+	commitLifetime = time.Second
+)
+
+// latencyShare gives the disk what processors, links and other programs leave of the latency target. It decides only
+// how often the WAL syncs, and jobs run between any two writes, so no delay of any origin can leave the device idle.
+type latencyShare struct {
+	// share is the part of the disk's latency target in which an append that has just missed a write must be durable.
+	share                           float64
+	tickTime, commitTime, writeTime time.Duration // of the latest of each
+}
+
+// observeCommits takes the commits since its previous call.
+func (l *latencyShare) observeCommits(now time.Duration, commits load.CommitCounts) {
+	if commits.Total > 0 {
+		l.commitTime = now
+		l.lowerShare(min(now-l.tickTime, maxObservedTime), float64(commits.Late)/float64(commits.Total))
+	}
+	l.tickTime = now
+}
+
+// observeWrite takes the longest time that an append can have waited for a WAL write. The share exceeds its initial value
+// only while it has an effect and commits would show an excess.
+func (l *latencyShare) observeWrite(now, latency, target time.Duration, wasHeld bool) {
+	elapsed := max(now-l.writeTime, 1)
+	step := latencyShareGain * elapsed.Seconds()
+	if wasHeld && now-l.commitTime < commitLifetime {
+		l.share = min(l.share+step, maxLatencyShare)
+	} else {
+		l.share += min(max(initialLatencyShare-l.share, -step), step)
+	}
+	if lateTime := latency - scaleDuration(target, load.NearTargetShare); lateTime > 0 {
+		l.lowerShare(min(elapsed, maxObservedTime), float64(lateTime)/float64(elapsed))
+	}
+	l.writeTime = now
+}
+
+func (l *latencyShare) lowerShare(elapsed time.Duration, lateShare float64) {
+	l.share = max(l.share-latencyShareGain*elapsed.Seconds()*min(lateShare/allowedLateShare, maxDecreaseFactor), minLatencyShare)
+}

@@ -1,0 +1,103 @@
+package iosched
+
+import (
+	"time"
+
+	"pacelog/internal/storage/vfs"
+)
+
+const (
+	// WAL syncs should take syncShare of the device's time while jobs use it.
+	syncShare = 0.1
+	// minJobShare of a sync's time is left to jobs after each write, even if the writes alone miss the latency target.
+	minJobShare = 0.125
+	// walAverageCount is the number of writes over which their time is averaged.
+	walAverageCount = 8
+	// ambientStep is the relative change of the ambient delay per WAL write.
+	ambientStep = 0.05
+	// stallFactor times the ambient delay is rare unless the device has stalled.
+	stallFactor = 4
+)
+
+// walState is what the scheduler knows of the WAL, which has one write at a time.
+type walState struct {
+	isWriting bool
+	operation operation
+	startTime time.Duration // of the latest write
+	// finishedStartTime and endTime are those of the latest write that has completed.
+	finishedStartTime, endTime time.Duration
+	// meanTime is the device time of a write.
+	meanTime time.Duration
+	// ambientDelay is the median delay of a write that this node's I/O does not explain: waits for a processor, or for other programs' I/O.
+	ambientDelay time.Duration
+	// heldTime is the period that preceded the latest write, if jobs were running.
+	heldTime time.Duration
+	// hasJobStarted reports a job since the start of the latest write.
+	hasJobStarted bool
+}
+
+// GetWALDelay returns how long the next WAL write should wait. The completion of a job can shorten that, because the WAL
+// never waits for an idle device.
+func (s *Scheduler) GetWALDelay() time.Duration {
+	return max(s.wal.startTime+s.getWALPeriod()-s.loop.Now(), 0)
+}
+
+func (s *Scheduler) getWALPeriod() time.Duration {
+	now := s.loop.Now()
+	period := s.throttle.getWALPeriod(now, s.load.Budget.Disk/2)
+	if s.queuedCount > 0 {
+		period = max(period, s.getNextWALTime(now)-s.wal.startTime)
+	}
+	return period
+}
+
+// getNextWALTime returns when the next WAL write may start while jobs fill the device.
+func (s *Scheduler) getNextWALTime(now time.Duration) time.Duration {
+	endTime := s.wal.endTime
+	if s.wal.isWriting {
+		endTime = max(s.wal.startTime+s.wal.meanTime, now)
+	}
+	// However late appends are, jobs have the device to themselves after each write.
+	syncTime := s.model.device.SyncTime
+	guaranteedTime := max(min(syncTime, scaleDuration(s.budget.Disk, overrunShare)), scaleDuration(syncTime, minJobShare))
+	return max(s.wal.startTime+s.getBusyWALPeriod(), endTime+guaranteedTime)
+}
+
+// getBusyWALPeriod returns the time from the start of one WAL write to the next while jobs fill the device. An append waits
+// for at most that period, the jobs that overrun it, and the write.
+func (s *Scheduler) getBusyWALPeriod() time.Duration {
+	syncTime := s.model.device.SyncTime + s.model.device.RequestTime
+	maxPeriod := scaleDuration(s.budget.Target, s.latency.share) - s.getOverrunTime() - s.wal.meanTime
+	return max(min(scaleDuration(syncTime, s.load.GetDiskFactor()/syncShare), maxPeriod), 0)
+}
+
+// ObserveWALStart is called when a WAL write starts.
+func (s *Scheduler) ObserveWALStart() {
+	now := s.loop.Now()
+	s.wal.heldTime = min(s.getWALPeriod(), now-s.wal.startTime)
+	s.wal.isWriting, s.wal.startTime, s.wal.hasJobStarted = true, now, false
+	s.model.startOperation(now, &s.wal.operation)
+	s.loop.Post(s.dispatchAction) // so that the write reaches the device first
+}
+
+// ObserveWALDone is called when that write has finished.
+func (s *Scheduler) ObserveWALDone(usage vfs.Usage) {
+	now, w := s.loop.Now(), &s.wal
+	s.advanceClock(now)
+	w.isWriting, w.finishedStartTime, w.endTime = false, w.startTime, now
+	s.latency.observeWrite(now, w.heldTime+now-w.startTime, s.budget.Target, w.heldTime > 0)
+	w.meanTime += (getWork(usage).getTime(s.model.device) - w.meanTime) / walAverageCount
+	s.status.WALUsage.Add(usage)
+	s.throttle.chargeBytes(usage.WrittenBytes)
+	delay := min(s.recordCompletion(now, &w.operation, usage), now-w.startTime)
+	if delay > s.budget.Disk+stallFactor*w.ambientDelay {
+		s.throttle.observeStall(now, delay, delay > s.budget.Stall+stallFactor*w.ambientDelay && s.pendingWriteCount > 0)
+	}
+	step := scaleDuration(w.ambientDelay+s.budget.Disk/8, ambientStep)
+	if delay < w.ambientDelay {
+		step = -step
+	}
+	w.ambientDelay = min(max(w.ambientDelay+step, 0), 2*s.budget.Target)
+	s.releaseOverdueReads()
+	s.dispatchJobs()
+}

@@ -1,0 +1,125 @@
+package iosched
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// overrunShare is the part of Budget.Disk by which jobs may overrun the start of the next WAL write.
+	overrunShare = 0.5
+	// ambientShare is the part of the ambient delay that jobs may add to it.
+	ambientShare = 0.6
+	// jobTimeFactor times the overrun is the device time from which submitters derive the size of their jobs.
+	jobTimeFactor = 1.5
+	// initialWindowBytes may be in progress on a device that has been idle.
+	initialWindowBytes = 192 << 10
+	// pressureFactor times the square of a class's pressure is the multiple of the WAL's device time that it may add.
+	pressureFactor = 4
+	// minOperationBytes keeps small operations from exhausting a limit on their number.
+	minOperationBytes = 64 << 10
+)
+
+// getOverrunTime returns how long a WAL write may wait behind jobs.
+func (s *Scheduler) getOverrunTime() time.Duration {
+	return scaleDuration(s.budget.Disk, overrunShare*min(s.latency.share/initialLatencyShare, 1))
+}
+
+// getRoomTime returns the device time that a job of class may take if it starts now. The window reaches to the start of the
+// next WAL write, so the device stays busy although that write finds it nearly empty.
+func (s *Scheduler) getRoomTime(now time.Duration, class Class) time.Duration {
+	queuedTime := s.queuedTime
+	if s.wal.isWriting {
+		queuedTime += s.wal.meanTime
+	}
+	// Only a completion proves progress, beyond that of the operation at the head of the queue.
+	queuedTime -= min(now-s.model.progressTime, s.getHeadTime(), queuedTime)
+	untilWALWrite := max(s.getNextWALTime(now)-now, 0)
+	// A job that waits for a processor does not occupy the device, and a foreign writer must not take all of it.
+	window := untilWALWrite + s.getOverrunTime() + scaleDuration(s.wal.ambientDelay, ambientShare)
+	// The WAL's bytes are the input of a class under pressure, so it must keep up with them.
+	if pressure := s.queues[class].pressure; class == Flush || s.load.IsSaturated() {
+		window += scaleDuration(max(s.wal.meanTime, s.budget.Disk), pressureFactor*pressure*pressure)
+	}
+	return window - queuedTime
+}
+
+// getHeadTime returns the device time of the oldest outstanding operation in the window.
+func (s *Scheduler) getHeadTime() time.Duration {
+	for _, job := range s.runningJobs {
+		if job.isQueued && (!s.wal.isWriting || job.startTime < s.wal.startTime) {
+			return job.estimatedTime
+		}
+	}
+	if s.wal.isWriting {
+		return s.wal.meanTime
+	}
+	return 0
+}
+
+// hasRoom reports whether the next job of class fits into the window. One job of any size may follow each WAL write, which
+// guarantees progress however slow the device is.
+func (s *Scheduler) hasRoom(now time.Duration, class Class) bool {
+	if s.queuedCount == 0 && (!s.wal.isWriting || !s.wal.hasJobStarted) {
+		return true
+	}
+	job := s.queues[class].jobs[0]
+	return s.estimateTime(job) <= s.getRoomTime(now, class) && s.queuedBytes+int64(job.EstimatedBytes) <= s.getProvenBytes()
+}
+
+// getProvenBytes bounds the bytes in progress by the recent throughput, in case the device has slowed since the costs were
+// learned or a throttle's budget is about to end. From idleness, it grows with each completion.
+func (s *Scheduler) getProvenBytes() int64 {
+	longestWindow := max(s.getBusyWALPeriod(), s.wal.meanTime) + s.getOverrunTime()
+	return initialWindowBytes + int64(s.recentRate*(2*longestWindow.Seconds()+ambientShare*s.wal.ambientDelay.Seconds()))
+}
+
+// getRatePeriod returns the time constant of recentRate, which covers several WAL writes.
+func (s *Scheduler) getRatePeriod() time.Duration {
+	return 2 * (s.load.Budget.Target + s.wal.meanTime + s.wal.ambientDelay)
+}
+
+// releaseOvertakenJobs removes the jobs from the window that should have completed, and that a later WAL write has overtaken.
+// They are not in the WAL's queue: they compute, wait for a throttle on reads, or hang.
+func (s *Scheduler) releaseOvertakenJobs(now time.Duration) {
+	for _, job := range s.runningJobs {
+		if job.isQueued && job.startTime < s.wal.finishedStartTime && now > job.expiryTime {
+			s.releaseWindow(job)
+			if job.class.isAwaited() {
+				s.yieldEndTime = now + yieldDuration // weights do not divide what it waits for
+			}
+		}
+	}
+}
+
+func (s *Scheduler) releaseWindow(job *runningJob) {
+	if job.isQueued {
+		job.isQueued = false
+		s.queuedCount, s.queuedTime, s.queuedBytes = s.queuedCount-1, s.queuedTime-job.estimatedTime, s.queuedBytes-job.estimatedBytes
+	}
+}
+
+// GetWindowBytes returns the size of a job of class that delays the WAL by about its budget.
+func (s *Scheduler) GetWindowBytes(class Class) int64 {
+	if s.queues[class].isUnpaced {
+		return math.MaxInt32
+	}
+	rate := s.model.device.BytesPerSecond
+	if s.throttle.limit > 0 && classProperties[class].direction == write {
+		rate = min(rate, s.throttle.getRate())
+	}
+	return min(int64(rate*(scaleDuration(s.getOverrunTime(), jobTimeFactor)+s.wal.ambientDelay).Seconds()), s.getProvenBytes())
+}
+
+// GetMaxOperationBytes is the limit for vfs.NewSplitFS, and may be called from any goroutine. A block or a step of a
+// compaction can exceed the window of a slow disk several times.
+func (s *Scheduler) GetMaxOperationBytes() int { return int(s.maxOperationBytes.Load()) }
+
+func (s *Scheduler) updateMaxOperationBytes() {
+	var byteCount int64
+	// On a saturated device, each operation would wait for a long WAL write.
+	if !s.load.IsSaturated() && s.queues[Flush].pressure < maxYieldingPressure {
+		byteCount = max(int64(s.model.device.BytesPerSecond*jobTimeFactor*s.getOverrunTime().Seconds()), minOperationBytes)
+	}
+	s.maxOperationBytes.Store(byteCount)
+}
