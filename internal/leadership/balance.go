@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,55 +9,156 @@ import (
 )
 
 const (
-	// Balancing toward a peer starts when its load has been below balanceStartRatio of this node's for
-	// balanceDelay, and goes on until it reaches balanceStopRatio. Each balanceInterval it moves one group,
-	// and one more for every balanceGroupDivisor that this node leads.
-	balanceStartRatio   = 0.6
-	balanceStopRatio    = 0.9
-	balanceDelay        = 10 * time.Second
-	balanceInterval     = time.Second
+	// Balancing toward a peer starts when its traffic or its leader count has been below a start ratio of this node's
+	// for balanceDelay, and goes on until it reaches balanceStopRatio.
+	trafficStartRatio = 0.75
+	countStartRatio   = 0.6
+	balanceStopRatio  = 0.9
+	balanceDelay      = 10 * time.Second
+	// A turn moves one group to a peer, and one more for every balanceGroupDivisor that this node leads.
 	balanceGroupDivisor = 32
+	// A peer has about as many senders as this node has peers. Their turns are turnSpacing apart on average, so
+	// that its heartbeats show one sender's groups before the next sender decides.
+	turnSpacing        = PlanInterval
+	minBalanceInterval = time.Second
+	maxBalanceInterval = 20 * time.Second
+	// A move for the count may leave the peer with 1/trafficToleranceDivisor more traffic than this node.
+	trafficToleranceDivisor = 10
+	// minBalancedTraffic is the difference, in bytes per second, below which traffic counts as equal.
+	minBalancedTraffic = minGroupWeight
 )
 
+// imbalance is the state of a peer that carries too little. Traffic and count are separate, so neither hides the other.
 type imbalance struct {
-	nextMoveTime time.Duration
-	hasStarted   bool
+	lacksTraffic, lacksCount bool
+	hasStarted               bool
+	nextTurnTime             time.Duration
 }
 
-// planBalance moves groups to the peers that carry much less than this node. A peer must have had headroom
-// for a minute, so a disk that is slow every so often gets none.
+// balancer is one round of planBalance.
+type balancer struct {
+	*round
+	imbalances   map[ids.Node]imbalance
+	keptCount    int
+	isAnyTurnDue bool
+	isMoved      map[ids.Group]bool
+	decisions    []Decision
+}
+
+// planBalance moves groups to their preferred nodes, then quiet groups to peers with fewer leaders, and then busy groups
+// to peers with less traffic. r.Groups is sorted by falling traffic.
 func (p *Planner) planBalance(r *round) []Decision {
-	var decisions []Decision
-	imbalances := map[ids.Node]imbalance{}
-	load := r.getLoad(&r.Self)
+	b := balancer{round: r, keptCount: r.Self.LeaderCount, isMoved: map[ids.Group]bool{}}
+	interval := b.findImbalances(p.imbalances)
 	for i := range r.Groups {
-		group := &r.Groups[i]
-		weight := r.getWeight(group.BytesPerSecond, 1)
-		target := r.chooseSuccessor(group, func(node ids.Node, health *Health) bool {
-			state, isKnown := p.imbalances[node]
-			ratio := float64(r.getLoad(health)) / float64(load)
-			if r.assigned[node].groupCount > r.Self.LeaderCount/balanceGroupDivisor || !hasHeadroom(node, health) ||
-				health.HeadroomAge < maxHeadroomAge || ratio >= balanceStopRatio || !state.hasStarted && ratio >= balanceStartRatio {
-				return false
-			}
-			if !isKnown {
-				state.nextMoveTime = r.Now + balanceDelay
-			}
-			if r.assigned[node].groupCount == 0 {
-				imbalances[node] = state
-			}
-			// The move must leave the peer with less than this node, or it would be undone.
-			// A peer whose groups are busier than this node's gets quiet ones, which evens count and traffic together.
-			isTooHot := group.BytesPerSecond > r.getWeight(0, 1) && health.BytesPerSecond > r.getWeight(0, health.LeaderCount)
-			return group.MayMove && r.Now >= state.nextMoveTime && !isTooHot && r.getLoad(health)+weight <= load-weight &&
-				!slices.Contains(group.DistantInStep, node)
-		})
-		if target != ids.NoNode {
-			decisions = append(decisions, r.assignGroup(group, target, ReasonBalance, "leader: "+r.Self.String()))
-			imbalances[target] = imbalance{r.Now + balanceInterval, true}
-			load -= weight
+		if group := &r.Groups[i]; !group.IsSelfPreferred && len(group.Preferred) > 0 {
+			b.moveGroup(group, "preferred leader; ", func(node ids.Node, _ *Health) bool { return slices.Contains(group.Preferred, node) })
 		}
 	}
-	p.imbalances = imbalances
-	return decisions
+	if b.isAnyTurnDue {
+		b.evenLoads()
+	}
+	for _, decision := range b.decisions {
+		if state, isKnown := b.imbalances[decision.Target]; isKnown {
+			state.hasStarted, state.nextTurnTime = true, r.Now+interval
+			b.imbalances[decision.Target] = state
+		}
+	}
+	p.imbalances = b.imbalances
+	return b.decisions
+}
+
+// evenLoads lets the quiet groups go first, because the busy ones alone would even the traffic and leave the counts apart.
+func (b *balancer) evenLoads() {
+	quietFirst := slices.Clone(b.Groups)
+	slices.SortStableFunc(quietFirst, func(x, y Group) int { return cmp.Compare(x.BytesPerSecond, y.BytesPerSecond) })
+	for i := range quietFirst {
+		b.moveGroup(&quietFirst[i], "", func(node ids.Node, health *Health) bool { return b.evensCount(&quietFirst[i], node, health) })
+	}
+	for i := range b.Groups {
+		b.moveGroup(&b.Groups[i], "", func(node ids.Node, health *Health) bool { return b.evensTraffic(&b.Groups[i], node, health) })
+	}
+}
+
+// findImbalances returns the time between two turns of one peer. It ignores whether a peer may lead, so balanceDelay
+// passes during an election backoff.
+func (b *balancer) findImbalances(previous map[ids.Node]imbalance) time.Duration {
+	var peers []ids.Node
+	firstGroups := map[ids.Node]ids.Group{}
+	for i := range b.Groups {
+		for _, node := range b.Groups[i].InStep {
+			if _, isKnown := firstGroups[node]; !isKnown {
+				peers, firstGroups[node] = append(peers, node), b.Groups[i].ID
+			}
+		}
+	}
+	interval := min(max(time.Duration(len(peers))*turnSpacing, minBalanceInterval), maxBalanceInterval)
+	b.imbalances = map[ids.Node]imbalance{}
+	for _, node := range peers {
+		health := b.ensurePeer(node)
+		state, isKnown := previous[node]
+		trafficRatio, countRatio := trafficStartRatio, countStartRatio
+		if state.hasStarted {
+			trafficRatio, countRatio = balanceStopRatio, balanceStopRatio
+		}
+		state.lacksTraffic = float64(health.BytesPerSecond+minBalancedTraffic) < trafficRatio*float64(b.Self.BytesPerSecond)
+		state.lacksCount = float64(health.LeaderCount) < countRatio*float64(b.Self.LeaderCount)
+		if !isKnown {
+			state.nextTurnTime = b.Now + balanceDelay + getTurnPhase(firstGroups[node], interval)
+		} else if b.Now >= state.nextTurnTime && !b.canReceive(node, health) {
+			state.nextTurnTime += interval // keeps the phase, so the senders do not all start at the end of a backoff
+		}
+		if state.lacksTraffic || state.lacksCount {
+			b.imbalances[node] = state
+			b.isAnyTurnDue = b.isAnyTurnDue || b.Now >= state.nextTurnTime
+		}
+	}
+	return interval
+}
+
+// getTurnPhase returns a time up to limit that differs between senders, since no two lead the same group.
+func getTurnPhase(group ids.Group, limit time.Duration) time.Duration {
+	const fibonacciMultiplier, phaseBits = 0x9e3779b97f4a7c15, 10
+	return limit * time.Duration(uint64(group)*fibonacciMultiplier>>(64-phaseBits)) >> phaseBits
+}
+
+// canReceive requires a minute of headroom, so a disk that is slow every so often gets no group.
+func (b *balancer) canReceive(node ids.Node, health *Health) bool {
+	return hasHeadroom(node, health) && health.HeadroomAge >= maxHeadroomAge &&
+		health.MissShare <= max(maxMissShare, b.Self.MissShare)
+}
+
+// hasTurn also keeps a group on its preferred nodes.
+func (b *balancer) hasTurn(group *Group, node ids.Node) bool {
+	return b.Now >= b.imbalances[node].nextTurnTime && (!group.IsSelfPreferred || slices.Contains(group.Preferred, node))
+}
+
+// evensTraffic reports whether the move lowers the larger of the two nodes' traffic by at least half of the group's, so
+// that noise cannot undo it. A group with under 1/balanceGroupDivisor of the mean is not worth a leader change.
+func (b *balancer) evensTraffic(group *Group, node ids.Node, health *Health) bool {
+	return b.imbalances[node].lacksTraffic && b.hasTurn(group, node) &&
+		group.BytesPerSecond*balanceGroupDivisor*int64(b.keptCount) > b.keptBytesPerSecond &&
+		health.BytesPerSecond+group.BytesPerSecond*3/2 <= b.keptBytesPerSecond
+}
+
+// evensCount reports whether the move brings the counts closer, and creates no difference that evensTraffic would undo.
+func (b *balancer) evensCount(group *Group, node ids.Node, health *Health) bool {
+	tolerance := max(minBalancedTraffic, b.keptBytesPerSecond/trafficToleranceDivisor)
+	return b.imbalances[node].lacksCount && b.hasTurn(group, node) && health.LeaderCount+2 <= b.keptCount &&
+		(group.BytesPerSecond == 0 || health.BytesPerSecond+2*group.BytesPerSecond <= b.keptBytesPerSecond+tolerance)
+}
+
+func (b *balancer) moveGroup(group *Group, detail string, isImprovement func(ids.Node, *Health) bool) {
+	if !group.MayMove || b.isMoved[group.ID] {
+		return
+	}
+	target := b.chooseSuccessor(group, func(node ids.Node, health *Health) bool {
+		return isImprovement(node, health) && b.canReceive(node, health) && !slices.Contains(group.DistantInStep, node) &&
+			b.assigned[node].groupCount <= b.Self.LeaderCount/balanceGroupDivisor
+	})
+	if target != ids.NoNode {
+		b.decisions = append(b.decisions, b.assignGroup(group, target, ReasonBalance, detail+"leader: "+b.Self.String()))
+		b.isMoved[group.ID] = true
+		b.keptCount--
+	}
 }

@@ -68,10 +68,19 @@ type Health struct {
 	Pressure       float64
 	LeaderCount    int
 	BytesPerSecond int64 // appended as leader
+
+	// MissShare is MissShare.Total. It has its own message, and is not part of the encoding.
+	MissShare float64
+	// UnfitShare is MissShare.Recurring while the node is unfit, and otherwise 0; see judgeOutcome. Only the node
+	// itself knows it. Its peers see the election backoff.
+	UnfitShare float64
 }
 
 // IsServing reports whether the node leads groups that take appends.
 func (h Health) IsServing() bool { return h.BytesPerSecond >= minGroupWeight }
+
+// IsUnfit reports that the node misses the latency target far more often than its peers would.
+func (h Health) IsUnfit() bool { return h.UnfitShare > 0 }
 
 // IsMuchFasterThan reports whether the difference from a slow node is too large to be noise. Backlogs do not
 // count: those of equally loaded disks rise and fall at different times, and a transfer removes no write.
@@ -117,6 +126,9 @@ func DecodeHealth(r *wire.Reader) Health {
 func (h Health) String() string {
 	text := fmt.Sprintf("delay %v, backlog %.0f%%, leading %d groups at %d kB/s",
 		h.Delay.Round(100*time.Microsecond), h.Pressure*100, h.LeaderCount, h.BytesPerSecond/1000)
+	if h.MissShare > maxMissShare {
+		text += fmt.Sprintf(", misses the latency target %.0f%% of the time", h.MissShare*100)
+	}
 	if h.IsQueueing {
 		text += ", commits above the latency target"
 	}
@@ -164,6 +176,9 @@ type Monitor struct {
 	serviceTime                    time.Duration // of the disk; 0 before the first write
 	isOverloaded                   bool
 	overloadMemoryEnd              time.Duration
+	queueingMemoryEnd              time.Duration
+	loopMisses                     MissMeter
+	outcome                        outcome
 	fullHeadroomTime               time.Duration // when HeadroomAge reaches its bound
 }
 
@@ -180,6 +195,15 @@ func (m *Monitor) ObserveLoopDelay(delay time.Duration) {
 	m.loopDelay.add(delay)
 	m.longestLoopDelay = max(delay, m.longestLoopDelay-m.longestLoopDelay/loopDelayDecay)
 }
+
+// ObserveLoopWait records that a timer ran at now, later than it was due by wait. Requests have waited in the kernel
+// meanwhile, which no time that starts at their admission shows.
+func (m *Monitor) ObserveLoopWait(now, wait, latencyTarget time.Duration) {
+	m.loopMisses.ObserveWait(now, wait, latencyTarget)
+}
+
+// GetMissShare returns Health.MissShare as of the last JudgeOutcome.
+func (m *Monitor) GetMissShare() float64 { return m.outcome.share.Total }
 
 // GetTimeoutExtension returns how much longer than usual this node should wait for a peer or its own disk. A
 // host that starves this process probably starves them too, and a new leader would be no faster.
@@ -226,6 +250,14 @@ func (m *Monitor) UpdateHealth(now time.Duration, c Conditions) Health {
 	if m.isOverloaded || isShedding {
 		m.overloadMemoryEnd = now + overloadMemory
 	}
+	isQueueing := m.queueing.countSamples() >= overloadEnterCount
+	if isQueueing {
+		m.queueingMemoryEnd = now + overloadMemory
+	}
+	unfitShare := 0.0
+	if m.outcome.isUnfit {
+		unfitShare = m.outcome.share.Recurring
+	}
 	if c.IsFailed {
 		m.RecordFailure(now)
 	}
@@ -239,7 +271,8 @@ func (m *Monitor) UpdateHealth(now time.Duration, c Conditions) Health {
 	return Health{
 		IsFailed: c.IsFailed, IsOverloaded: m.isOverloaded, IsShedding: isShedding, WasOverloaded: now < m.overloadMemoryEnd,
 		IsInElectionBackoff: m.IsActive(now) || c.IsCutOffFromQuorum, HeadroomAge: headroomAge,
-		IsQueueing: m.queueing.countSamples() >= overloadEnterCount, WasQueueing: m.queueing.countSamples() >= overloadExitCount,
+		IsQueueing: isQueueing, WasQueueing: m.queueing.countSamples() >= overloadExitCount,
 		Delay: m.delay, Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
+		MissShare: m.GetMissShare(), UnfitShare: unfitShare,
 	}
 }

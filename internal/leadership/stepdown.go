@@ -16,6 +16,7 @@ const (
 	ReasonStall    = "commits stalled"
 	ReasonSlowLink = "slow link"
 	ReasonOverload = "overload"
+	ReasonLatency  = "latency"
 	ReasonFailing  = "appends failing"
 	ReasonGap      = "gap"
 	ReasonDrain    = "drain"
@@ -68,10 +69,23 @@ type Group struct {
 	DistantInStep []ids.Node
 	// FasterLeaders are the voters that are shown to commit much sooner without this node; see LinkProber.
 	FasterLeaders []ids.Node
+	// HasStandingQueue means that every recent commit was slow. A transfer would wait in that queue, so FasterLeaders decides.
+	HasStandingQueue bool
+	// Preferred are the other voters on which an operator prefers the leader. IsSelfPreferred means that this node is one.
+	Preferred       []ids.Node
+	IsSelfPreferred bool
 	// IsStalled means that entries have waited for StallTimeout without any commit.
 	IsStalled bool
 	// Alternatives are the voters that may do better, once appends have failed for FailureTimeout; see Fallback.
 	Alternatives []ids.Node
+}
+
+// getPreferenceRank is lower for a preferred node.
+func (g *Group) getPreferenceRank(node ids.Node) int {
+	if slices.Contains(g.Preferred, node) {
+		return 0
+	}
+	return 1
 }
 
 // PlannerInput is the input of one planning round.
@@ -164,6 +178,9 @@ func (r *round) chooseSuccessor(group *Group, isAcceptable func(ids.Node, *Healt
 		if health.IsInElectionBackoff {
 			penalty++
 		}
+		if health.MissShare > maxMissShare {
+			penalty++
+		}
 		return penalty
 	}
 	for _, node := range group.InStep {
@@ -172,6 +189,7 @@ func (r *round) chooseSuccessor(group *Group, isAcceptable func(ids.Node, *Healt
 			continue
 		}
 		if best == ids.NoNode || cmp.Or(cmp.Compare(getPenalty(health), getPenalty(r.ensurePeer(best))),
+			cmp.Compare(group.getPreferenceRank(node), group.getPreferenceRank(best)),
 			cmp.Compare(r.getLoad(health), r.getLoad(r.ensurePeer(best)))) < 0 {
 			best = node
 		}
@@ -196,6 +214,12 @@ func hasHeadroom(_ ids.Node, health *Health) bool {
 // isFaster reports whether a peer would serve the groups of this overloaded node clearly better.
 func (r *round) isFaster(node ids.Node, health *Health) bool {
 	return hasHeadroom(node, health) && health.IsMuchFasterThan(r.Self)
+}
+
+// missesLess reports whether a peer would serve the groups of this unfit node clearly better. An unfit peer is in its
+// election backoff, so unfit nodes do not pass groups among themselves.
+func (r *round) missesLess(node ids.Node, health *Health) bool {
+	return hasHeadroom(node, health) && missRatio*health.MissShare < r.Self.UnfitShare
 }
 
 // isOverloadCommon reports that most of the possible successors have no headroom either. The few others would
@@ -259,7 +283,7 @@ func (p *Planner) PlanTransfers(input PlannerInput) []Decision {
 			decisions = append(decisions, decision)
 		}
 	}
-	if len(decisions) == 0 && r.MayBalance && !r.IsTransferring && r.Self.HeadroomAge >= minHeadroomAge {
+	if len(decisions) == 0 && r.MayBalance && !r.IsTransferring && !r.Self.WasOverloaded && !r.Self.WasQueueing {
 		return p.planBalance(r)
 	}
 	if len(decisions) > 0 || !r.IsTransferring {
@@ -289,6 +313,8 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		decision.Reason, isAcceptable = ReasonSlowLink, func(node ids.Node, health *Health) bool {
 			return hasHeadroom(node, health) && !health.WasQueueing && slices.Contains(group.FasterLeaders, node)
 		}
+	case r.Self.IsUnfit() && !group.HasStandingQueue:
+		decision.Reason, isAcceptable = ReasonLatency, r.missesLess
 	case ((r.Self.IsShedding && group.IsThrottled) || r.Self.IsQueueing) && r.isConcentrated(group):
 		// The peer must end with less traffic than this node, so a single flooded group stays where it is.
 		decision.Reason, isAcceptable = ReasonOverload, func(node ids.Node, health *Health) bool {
@@ -327,7 +353,8 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		decision.Hold = HoldRecentChange
 		return decision
 	}
-	if decision.Reason == ReasonOverload && r.mustKeepLoad || r.chooseSuccessor(group, isAcceptable) == ids.NoNode {
+	isPaced := decision.Reason == ReasonOverload || decision.Reason == ReasonLatency
+	if isPaced && r.mustKeepLoad || r.chooseSuccessor(group, isAcceptable) == ids.NoNode {
 		decision.Hold = HoldNoSuccessor
 		return decision
 	}
@@ -336,8 +363,7 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 			return Decision{} // until a later round
 		}
 	}
-	isPaced := decision.Reason == ReasonOverload
-	isUnsettled := isPaced && !r.Self.IsOverloaded && r.Now < p.settledTime
+	isUnsettled := decision.Reason == ReasonOverload && !r.Self.IsOverloaded && r.Now < p.settledTime
 	target := r.chooseSuccessor(group, func(node ids.Node, health *Health) bool {
 		return isAcceptable(node, health) && !isUnsettled && (!isPaced || r.hasBudget(node, health))
 	})

@@ -243,7 +243,7 @@ func (c *cluster) visitRecords(data batch.Batch, visit func(*batch.Record)) {
 }
 
 var voluntaryReasons = []string{
-	leadership.ReasonSlowLink, leadership.ReasonFailing,
+	leadership.ReasonSlowLink, leadership.ReasonFailing, leadership.ReasonLatency,
 	leadership.ReasonOverload, leadership.ReasonGap, leadership.ReasonDrain, leadership.ReasonRemoval, leadership.ReasonBalance, leadership.ReasonOperator,
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
@@ -61,6 +62,7 @@ type Disk interface {
 // Peers is implemented by peers.Table.
 type Peers interface {
 	EnsurePeer(id ids.Node) *peers.Peer
+	ExchangeMissShares(judge func([]leadership.PeerOutcome) float64)
 }
 
 // Groups is implemented by group.Table.

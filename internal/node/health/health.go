@@ -23,6 +23,7 @@ type Monitor struct {
 	prefersLedGroups  bool
 	flushProgressTime time.Duration
 	rateTime          time.Duration // a starved loop has few ticks, so rateInterval goes by the clock
+	outcomeTime       time.Duration // of the last judgeOutcome
 	// usages is the background work completed so far, which last changed at diskProgressTime.
 	usages           [iosched.ClassCount]vfs.Usage
 	diskProgressTime time.Duration

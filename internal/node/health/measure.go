@@ -127,11 +127,15 @@ func (m *Monitor) UpdateHealth(latencyTarget time.Duration) {
 		}
 		conditions.IsCatchingUp = conditions.IsCatchingUp || (len(g.GetGaps()) > 0 && g.IsVoter())
 	}
+	m.judgeOutcome()
 	old := m.health
 	m.health = m.monitor.UpdateHealth(m.Now(), conditions)
 	if m.health.IsOverloaded != old.IsOverloaded || m.health.IsShedding != old.IsShedding {
 		m.Logger.Warn("overload state changed", "is_overloaded", m.health.IsOverloaded, "health", m.health.String(),
 			"share_bytes_per_second", m.Admission.GetShare())
+	}
+	if m.health.IsUnfit() != old.IsUnfit() {
+		m.Logger.Warn("fitness to lead changed", "is_unfit", m.health.IsUnfit(), "health", m.health.String())
 	}
 	switch {
 	case !canVote || m.isResigning:
@@ -145,7 +149,22 @@ func (m *Monitor) UpdateHealth(latencyTarget time.Duration) {
 	}
 }
 
-func (m *Monitor) ObserveLoopDelay(lateness time.Duration) { m.monitor.ObserveLoopDelay(lateness) }
+// judgeOutcome compares this node's misses with those of its peers, once per leadership.MissInterval.
+func (m *Monitor) judgeOutcome() {
+	if m.Now()/leadership.MissInterval == m.outcomeTime/leadership.MissInterval {
+		return
+	}
+	m.outcomeTime = m.Now()
+	m.Peers.ExchangeMissShares(func(outcomes []leadership.PeerOutcome) float64 {
+		m.monitor.JudgeOutcome(m.Now(), outcomes)
+		return m.monitor.GetMissShare()
+	})
+}
+
+func (m *Monitor) ObserveLoopDelay(lateness time.Duration) {
+	m.monitor.ObserveLoopDelay(lateness)
+	m.monitor.ObserveLoopWait(m.Now(), lateness, m.Metadata.GetCatalog().Settings.LatencyTarget)
+}
 
 func (m *Monitor) ObserveDiskDelay(duration time.Duration) { m.monitor.ObserveDiskDelay(duration) }
 

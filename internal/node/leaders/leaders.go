@@ -3,6 +3,7 @@ package leaders
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"pacelog/internal/leadership"
@@ -26,6 +27,9 @@ type Supervisor struct {
 	isDeparting      bool // see scheduleHandovers
 	lastHandoverTime time.Duration
 	confirmations    catalogConfirmations
+	// unfitTransferTime is when the last transfer for leadership.ReasonLatency began, or 0.
+	unfitTransferTime time.Duration
+	hasLeftAsUnfit    atomic.Bool
 }
 
 // Init must precede any other call.
@@ -79,10 +83,16 @@ func (s *Supervisor) TickTransfers() {
 		s.planTime = s.Now()
 		s.planTransfers()
 	}
+	sinceTransfer := s.Now() - s.unfitTransferTime
+	s.hasLeftAsUnfit.Store(s.unfitTransferTime != 0 && sinceTransfer > 2*leadership.PlanInterval && sinceTransfer < leadership.MinLeaderAge)
 	if s.onResigned != nil && (s.Now() >= s.resignDeadline ||
 		!slices.ContainsFunc(s.Groups.ListGroups(), s.isHandingOver)) {
 		s.FinishResign()
 	}
 }
+
+// HasLeftAsUnfit reports that this node has finished handing over groups for its latency, within the last minute. Any
+// goroutine may call it.
+func (s *Supervisor) HasLeftAsUnfit() bool { return s.hasLeftAsUnfit.Load() }
 
 func (s *Supervisor) GetHeldTransfer(g *group.Group) string { return getState(g).heldTransfer }

@@ -41,7 +41,7 @@ func (s *Supervisor) describeLeadership(g *group.Group) leadership.Group {
 	state := getState(g)
 	described := leadership.Group{
 		ID: g.ID, BytesPerSecond: int64(g.ByteRate.PerSecond), MayMove: s.mayMove(g), HasGap: len(g.GetGaps()) > 0,
-		IsRemoved:   state.isLeaving,
+		IsRemoved: state.isLeaving, HasStandingQueue: state.commitProgress.IsBecomingSlow(),
 		IsThrottled: s.Appends.IsThrottled(g), HasOtherMajority: s.Health.GetHealth().IsFailed && s.hasOtherMajority(g),
 	}
 	var drained []ids.Node
@@ -56,7 +56,12 @@ func (s *Supervisor) describeLeadership(g *group.Group) leadership.Group {
 	if len(described.InStep) == 0 && (s.Health.GetHealth().IsFailed || state.isLeaving) {
 		described.InStep = drained
 	}
+	isPreferred := s.Metadata.GetCatalog().GetLeaderPreference(g.ID)
+	described.IsSelfPreferred = isPreferred(s.Config.ID)
 	for _, node := range described.InStep {
+		if isPreferred(node) {
+			described.Preferred = append(described.Preferred, node)
+		}
 		if g.GetLink(node).IsDiskFull {
 			described.FullInStep = append(described.FullInStep, node)
 		}
@@ -120,6 +125,9 @@ func (s *Supervisor) planTransfers() {
 			g.RequestFlush()
 		case decision.Target != ids.NoNode:
 			_ = s.transferTo(g, decision.Target, cause, input.ForcedReason != "") // the target is a voter and no transfer runs
+			if decision.Reason == leadership.ReasonLatency {
+				s.unfitTransferTime = s.Now()
+			}
 			// Only a node that is slower than its peers is quarantined, so a common overload marks none.
 			if decision.Reason == leadership.ReasonOverload && input.Self.IsOverloaded ||
 				decision.Reason == leadership.ReasonFailing {

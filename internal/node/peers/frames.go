@@ -33,6 +33,7 @@ const (
 	MessageLinkProbe
 	MessageAnnouncementRequest
 	messageProbe
+	messageMissShare // only to a peer that supports version.Cluster5
 )
 
 const (
@@ -228,6 +229,8 @@ func (t *Table) handleMessage(p *Peer, lane transport.Lane, r *wire.Reader) {
 	switch kind := r.GetByte(); kind {
 	case messageProbe:
 		t.handleProbe(p, r)
+	case messageMissShare:
+		t.handleMissShare(p, r)
 	case messagePing:
 		sentTime := r.GetInt()
 		w := t.OpenOutbox(p, transport.Live)
@@ -237,6 +240,7 @@ func (t *Table) handleMessage(p *Peer, lane transport.Lane, r *wire.Reader) {
 		sendTime := time.Duration(r.GetInt())
 		if roundTrip := t.Loop.Now() - sendTime; roundTrip >= 0 && roundTrip < maxQueueDelay {
 			p.recordPong(sendTime, roundTrip)
+			p.misses.link.ObserveRoundTrip(t.Now(), roundTrip, t.Metadata.GetCatalog().Settings.LatencyTarget)
 			t.CatchUp.ObserveRoundTrip(p.ID, roundTrip)
 			t.minRoundTrip = min(cmp.Or(t.minRoundTrip, roundTrip), roundTrip)
 		}

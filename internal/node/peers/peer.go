@@ -58,6 +58,7 @@ type Peer struct {
 	receivesHeartbeats bool
 	clock              peerClock
 	electionBackoff    leadership.ElectionBackoff
+	misses             peerMisses
 	maxClusterVersion  version.Cluster // that the process of BootID supports
 	requestsFast       bool
 	interval           time.Duration // between the peer's heartbeats
@@ -158,6 +159,7 @@ func (t *Table) HasLivePeer() bool { return t.livePeerCount > 0 }
 func (t *Table) GetPeerHealth(id ids.Node) leadership.Health {
 	p := t.EnsurePeer(id)
 	health := p.Health
+	health.MissShare = max(p.misses.judgedShare, p.getReportedMissShare(t.Now()))
 	health.IsInElectionBackoff = health.IsInElectionBackoff || p.electionBackoff.IsActive(t.Now())
 	// A peer whose heartbeats are late may have become as slow as this node since its last one.
 	if t.Now()-(p.healthExpiry-maxHealthAge) > maxHeadroomReportAge {

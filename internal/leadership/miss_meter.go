@@ -1,0 +1,104 @@
+package leadership
+
+import "time"
+
+const (
+	// MissInterval is the length of a MissMeter's buckets, and the time between two evaluations.
+	MissInterval = time.Second
+	// The short window finds frequent stalls within seconds, and the long one finds rare stalls.
+	shortBucketCount = 10
+	longBucketCount  = 30
+	// baseRoundTripPeriod is half of the longest time for which a LinkMeter remembers its shortest round trip.
+	baseRoundTripPeriod = 4 * time.Second
+)
+
+// MissShare is the share of time in which an arriving append would have missed the latency target. Arrivals do not
+// depend on the node's state, so it is also the share of appends, and it is defined for a node that leads nothing.
+type MissShare struct {
+	// Total counts every miss. A successor is judged by it.
+	Total float64
+	// Recurring omits the two worst seconds, because a transfer cannot undo a stall that has ended. A leader is
+	// judged by it. It is 0 if the short window has no miss.
+	Recurring float64
+}
+
+// getStageLimit returns the delay of one stage at which an append misses latencyTarget. The other stages need the rest.
+func getStageLimit(latencyTarget time.Duration) time.Duration { return latencyTarget * 2 / 3 }
+
+// MissMeter measures the MissShare of one stage of an append. The zero value is ready.
+type MissMeter struct {
+	buckets     [longBucketCount + 1]time.Duration // the missed time, by the interval in which the wait ended
+	newestIndex int64
+	countedEnd  time.Duration // keeps overlapping waits from counting twice
+}
+
+// ObserveWait records that the stage served nothing for the duration wait, which ends at now.
+func (m *MissMeter) ObserveWait(now, wait, latencyTarget time.Duration) {
+	start, end := max(now-wait, m.countedEnd), now-getStageLimit(latencyTarget)
+	if end <= start {
+		return
+	}
+	index, bucketCount := int64(now/MissInterval), int64(len(m.buckets))
+	for expired := max(m.newestIndex, index-bucketCount) + 1; expired <= index; expired++ {
+		m.buckets[expired%bucketCount] = 0
+	}
+	m.newestIndex, m.countedEnd = index, end
+	m.buckets[index%bucketCount] = min(m.buckets[index%bucketCount]+end-start, MissInterval)
+}
+
+// GetShare returns the larger share of the two windows, which end with the last complete bucket.
+func (m *MissMeter) GetShare(now time.Duration) (share MissShare) {
+	currentIndex := int64(now / MissInterval)
+	if m.countedEnd == 0 || currentIndex-m.newestIndex > longBucketCount {
+		return share
+	}
+	var sum, worst, secondWorst time.Duration
+	hasRecentMiss := false
+	for age := int64(1); age <= longBucketCount; age++ {
+		if index := currentIndex - age; index >= 0 && index <= m.newestIndex {
+			missed := m.buckets[index%int64(len(m.buckets))]
+			sum, worst, secondWorst = sum+missed, max(worst, missed), max(secondWorst, min(worst, missed))
+		}
+		if age == shortBucketCount {
+			hasRecentMiss = sum > 0
+		}
+		if age == shortBucketCount || age == longBucketCount {
+			share.Total = max(share.Total, float64(sum)/float64(age*int64(MissInterval)))
+			if hasRecentMiss {
+				share.Recurring = max(share.Recurring, float64(sum-worst-secondWorst)/float64((age-2)*int64(MissInterval)))
+			}
+		}
+	}
+	return share
+}
+
+// HasRecentMiss reports whether the current or the previous bucket has a miss.
+func (m *MissMeter) HasRecentMiss(now time.Duration) bool {
+	return m.countedEnd != 0 && int64(now/MissInterval)-m.newestIndex <= 1
+}
+
+// LinkMeter measures the round trips to one peer, which include retransmissions and the stalls of both processes. It
+// subtracts the shortest recent one, so distance is no miss. A standing queue is left to LinkProber.
+type LinkMeter struct {
+	MissMeter
+
+	minRoundTrips [2]time.Duration // of the current and the previous baseRoundTripPeriod
+	periodEnd     time.Duration
+}
+
+// ObserveRoundTrip records a round trip that ends at now.
+func (m *LinkMeter) ObserveRoundTrip(now, roundTrip, latencyTarget time.Duration) {
+	if !m.IsMeasured(now) {
+		m.minRoundTrips[0] = roundTrip
+	}
+	if now >= m.periodEnd {
+		m.minRoundTrips, m.periodEnd = [2]time.Duration{roundTrip, m.minRoundTrips[0]}, now+baseRoundTripPeriod
+	}
+	m.minRoundTrips[0] = min(m.minRoundTrips[0], roundTrip)
+	m.ObserveWait(now, roundTrip-min(m.minRoundTrips[0], m.minRoundTrips[1]), latencyTarget)
+}
+
+// IsMeasured reports whether the link has had a recent round trip. An idle link has none.
+func (m *LinkMeter) IsMeasured(now time.Duration) bool {
+	return m.periodEnd != 0 && now < m.periodEnd+baseRoundTripPeriod
+}

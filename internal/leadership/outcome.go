@@ -1,0 +1,92 @@
+package leadership
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// maxMissShare is the share of appends that may miss the latency target, which is a 99th percentile.
+	maxMissShare = 0.01
+	// A node serves clearly better than another with under 1/missRatio of its misses.
+	missRatio = 4
+)
+
+// PeerOutcome is what a node knows of a live peer with which it shares a group.
+type PeerOutcome struct {
+	Link *LinkMeter
+	// Health is the peer's own report, whose MissShare is valid only with HasReport. Release 0.4.0 sends none.
+	Health    Health
+	HasReport bool
+	// MissShare is a result of judgeOutcome: the peer's report, or more if this node has seen more.
+	MissShare float64
+}
+
+// outcome is the result of judgeOutcome for the node itself.
+type outcome struct {
+	share         MissShare
+	isUnfit       bool
+	hasRecentMiss bool
+}
+
+// judgeOutcome is the rule for all intermittent faults. A node is unfit if over maxMissShare of the appends that it led
+// would miss the target, and at least half of its peers would serve clearly better. If linksCarryOverload, the
+// node's own load explains its round trips, and would move with its groups.
+func judgeOutcome(now time.Duration, loop *MissMeter, peers []PeerOutcome, linksCarryOverload bool) outcome {
+	loopShare := loop.GetShare(now)
+	linkShare, hasRecentLinkMiss := getOwnLinkShare(now, peers)
+	result := outcome{share: loopShare, hasRecentMiss: loop.HasRecentMiss(now)}
+	if !linksCarryOverload {
+		result.share = MissShare{max(loopShare.Total, linkShare.Total), max(loopShare.Recurring, linkShare.Recurring)}
+		result.hasRecentMiss = result.hasRecentMiss || hasRecentLinkMiss
+	}
+	betterCount := 0
+	for index := range peers {
+		peer := &peers[index]
+		observed := peer.Link.GetShare(now)
+		peer.MissShare = peer.Health.MissShare
+		if !peer.HasReport {
+			peer.MissShare = max(0, observed.Total-loopShare.Total)
+		} else if observed.Recurring > missRatio*max(loopShare.Total, linkShare.Total) {
+			peer.MissShare = max(peer.MissShare, observed.Recurring) // a peer with one busy link cannot attribute its misses
+		}
+		if missRatio*peer.MissShare < result.share.Recurring && !peer.Health.IsFailed && !peer.Health.WasOverloaded {
+			betterCount++
+		}
+	}
+	result.isUnfit = result.share.Recurring > maxMissShare && betterCount > 0 && 2*betterCount >= len(peers)
+	return result
+}
+
+// getOwnLinkShare returns the misses that most links have in common, which the node itself therefore causes. A single
+// link does not show which of its ends is at fault.
+func getOwnLinkShare(now time.Duration, peers []PeerOutcome) (share MissShare, hasRecentMiss bool) {
+	var totals, recurring []float64
+	for _, peer := range peers {
+		if peer.Link.IsMeasured(now) {
+			observed := peer.Link.GetShare(now)
+			totals, recurring = append(totals, observed.Total), append(recurring, observed.Recurring)
+			hasRecentMiss = hasRecentMiss || peer.Link.HasRecentMiss(now)
+		}
+	}
+	if len(totals) < 2 {
+		return share, false
+	}
+	slices.Sort(totals)
+	slices.Sort(recurring)
+	median := (len(totals) - 1) / 2
+	return MissShare{totals[median], recurring[median]}, hasRecentMiss
+}
+
+// JudgeOutcome updates the node's miss share and each element's MissShare. It is called once per MissInterval. An
+// unfit node's election backoff runs from its last miss.
+func (m *Monitor) JudgeOutcome(now time.Duration, peers []PeerOutcome) {
+	m.outcome = judgeOutcome(now, &m.loopMisses, peers, now < max(m.overloadMemoryEnd, m.queueingMemoryEnd))
+	switch {
+	case !m.outcome.isUnfit:
+	case !m.IsActive(now):
+		m.RecordFailure(now)
+	case m.outcome.hasRecentMiss:
+		m.Extend(now)
+	}
+}

@@ -1,0 +1,64 @@
+package peers
+
+import (
+	"time"
+
+	"pacelog/internal/leadership"
+	"pacelog/internal/transport"
+	"pacelog/internal/version"
+	"pacelog/internal/wire"
+)
+
+const (
+	// missShareScale is the encoding of a share of 1.
+	missShareScale = 1_000_000
+	// missReportLifetime is how long a report holds. A node without misses sends none.
+	missReportLifetime = 3 * leadership.MissInterval
+)
+
+// peerMisses is the evidence of how often a peer would miss the latency target as a leader.
+type peerMisses struct {
+	link          leadership.LinkMeter
+	reportedShare float64
+	reportExpiry  time.Duration
+	judgedShare   float64 // see leadership.PeerOutcome.MissShare
+}
+
+func (p *Peer) getReportedMissShare(now time.Duration) float64 {
+	if now >= p.misses.reportExpiry {
+		return 0
+	}
+	return p.misses.reportedShare
+}
+
+func (p *Peer) exchangesMissShares() bool { return p.maxClusterVersion >= version.Cluster5 }
+
+// ExchangeMissShares passes the live peers that share a group to judge, keeps its results for GetPeerHealth, and sends
+// those peers the share that judge returns for this node.
+func (t *Table) ExchangeMissShares(judge func([]leadership.PeerOutcome) float64) {
+	var judged []*Peer
+	var outcomes []leadership.PeerOutcome
+	for _, p := range t.sharingPeers {
+		if p.Link.IsAlive {
+			outcome := leadership.PeerOutcome{Link: &p.misses.link, Health: p.Health, HasReport: p.exchangesMissShares()}
+			outcome.Health.MissShare = p.getReportedMissShare(t.Now())
+			judged, outcomes = append(judged, p), append(outcomes, outcome)
+		}
+	}
+	ownShare := judge(outcomes)
+	report := wire.Writer{Buffer: []byte{messageMissShare}}
+	report.PutUint(uint64(ownShare * missShareScale))
+	for index, p := range judged {
+		p.misses.judgedShare = outcomes[index].MissShare
+		if ownShare > 0 && p.exchangesMissShares() {
+			t.transmitFrame(p.ID, transport.Control, report.Buffer)
+		}
+	}
+}
+
+func (t *Table) handleMissShare(p *Peer, r *wire.Reader) {
+	if encoded := r.GetUint(); r.Err == nil {
+		p.misses.reportedShare = float64(min(encoded, missShareScale)) / missShareScale
+		p.misses.reportExpiry = t.Now() + missReportLifetime
+	}
+}
