@@ -104,6 +104,11 @@ var effectiveTopicOptions = []option[TopicConfig]{
 		},
 	},
 	{
+		LeaderRackSetting, TypeString, "",
+		"The rack that should lead the topic's groups, such as the site of its producers. A group moves to its replica there whenever that is fit to lead; one without such a replica is balanced as usual.",
+		func(_ *TopicConfig, value string) error { return CheckRackName(value) },
+	},
+	{
 		"unclean.leader.election.enable", TypeBoolean, "false",
 		"Only false is accepted. A replica whose log ends before an acknowledged record is never elected. A leader may still be backfilling earlier ones.",
 		func(_ *TopicConfig, value string) error {

@@ -36,6 +36,7 @@ type Node interface {
 	GetGroupConfig(topic *controller.Topic, group ids.Group) *controller.TopicConfig
 	IsNodeAlive(id ids.Node) bool
 	IsNodeSilent(id ids.Node) bool
+	HasLeftAsUnfit() bool
 	ListViewChanges(sequence uint64) node.ViewChanges
 	ConfirmLiveness(nodes []ids.Node, done func(error))
 	AllocateProducerID() int64

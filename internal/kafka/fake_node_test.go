@@ -29,6 +29,7 @@ type fakeNode struct {
 	probedNodes          atomic.Pointer[[]ids.Node] // of the latest ConfirmLiveness
 	mayHaveMissedChanges atomic.Bool
 	isCatalogLoading     atomic.Bool
+	hasLeftAsUnfit       atomic.Bool
 	isIsolated           atomic.Bool
 	hasLostSetting       atomic.Bool // a command with KeepsRecords then ends with node.ErrLostSetting
 	// isDeposed makes reads and appends fail while the views still name this node as the leader.

@@ -334,7 +334,7 @@ func (p *produce) encodePartition(e *encoder, partition *producePartition, hints
 		server.noteRedirect()
 		p.connection.redirects.addRedirect(server.uptime.Load())
 	}
-	if version >= 10 && (isRedirect || code == 0 && p.connection.takeHintNotice(hints)) {
+	if version >= 10 && (isRedirect && !p.connection.takeRefreshRequest() || code == 0 && p.connection.takeHintNotice(hints)) {
 		hints.writeLeaderTag(server, e, 0, partition.group)
 	} else {
 		e.writeNoTags()

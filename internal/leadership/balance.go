@@ -125,7 +125,7 @@ func getTurnPhase(group ids.Group, limit time.Duration) time.Duration {
 // canReceive requires a minute of headroom, so a disk that is slow every so often gets no group.
 func (b *balancer) canReceive(node ids.Node, health *Health) bool {
 	return hasHeadroom(node, health) && health.HeadroomAge >= maxHeadroomAge &&
-		health.MissShare <= max(maxMissShare, b.Self.MissShare)
+		!MissesMore(health.MissShare, b.Self.MissShare)
 }
 
 // hasTurn also keeps a group on its preferred nodes.

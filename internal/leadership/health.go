@@ -202,9 +202,6 @@ func (m *Monitor) ObserveLoopWait(now, wait, latencyTarget time.Duration) {
 	m.loopMisses.ObserveWait(now, wait, latencyTarget)
 }
 
-// GetMissShare returns Health.MissShare as of the last JudgeOutcome.
-func (m *Monitor) GetMissShare() float64 { return m.outcome.share.Total }
-
 // GetTimeoutExtension returns how much longer than usual this node should wait for a peer or its own disk. A
 // host that starves this process probably starves them too, and a new leader would be no faster.
 func (m *Monitor) GetTimeoutExtension() time.Duration {
@@ -273,6 +270,6 @@ func (m *Monitor) UpdateHealth(now time.Duration, c Conditions) Health {
 		IsInElectionBackoff: m.IsActive(now) || c.IsCutOffFromQuorum, HeadroomAge: headroomAge,
 		IsQueueing: isQueueing, WasQueueing: m.queueing.countSamples() >= overloadExitCount,
 		Delay: m.delay, Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
-		MissShare: m.GetMissShare(), UnfitShare: unfitShare,
+		MissShare: m.outcome.share.Total, UnfitShare: unfitShare,
 	}
 }

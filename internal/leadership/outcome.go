@@ -12,6 +12,9 @@ const (
 	missRatio = 4
 )
 
+// MissesMore reports that a peer misses the latency target too often, and more often than this node.
+func MissesMore(peerShare, ownShare float64) bool { return peerShare > max(maxMissShare, ownShare) }
+
 // PeerOutcome is what a node knows of a live peer with which it shares a group.
 type PeerOutcome struct {
 	Link *LinkMeter
@@ -80,7 +83,7 @@ func getOwnLinkShare(now time.Duration, peers []PeerOutcome) (share MissShare, h
 
 // JudgeOutcome updates the node's miss share and each element's MissShare. It is called once per MissInterval. An
 // unfit node's election backoff runs from its last miss.
-func (m *Monitor) JudgeOutcome(now time.Duration, peers []PeerOutcome) {
+func (m *Monitor) JudgeOutcome(now time.Duration, peers []PeerOutcome) (missShare float64, isUnfit bool) {
 	m.outcome = judgeOutcome(now, &m.loopMisses, peers, now < max(m.overloadMemoryEnd, m.queueingMemoryEnd))
 	switch {
 	case !m.outcome.isUnfit:
@@ -89,4 +92,5 @@ func (m *Monitor) JudgeOutcome(now time.Duration, peers []PeerOutcome) {
 	case m.outcome.hasRecentMiss:
 		m.Extend(now)
 	}
+	return m.outcome.share.Total, m.outcome.isUnfit
 }

@@ -50,6 +50,8 @@ type Link struct {
 	// IsDelayed means that a round trip in the queue of the entries exceeds MaxInStepLag, so the commit index that
 	// arrives with them is too old. Whoever depends on it calls RequestDelayProbe.
 	IsDelayed bool
+	// IsUnfit means that the node misses the latency target too often to serve readers. The local node's Link has it too.
+	IsUnfit bool
 	// IsFull means that the peer drops records and checkpoints, because its WAL has no room.
 	IsFull bool
 	// TimeoutExtension is how much later than usual the peer's frames may be, because the processors are starved.

@@ -8,12 +8,12 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"regexp"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"pacelog/internal/auth"
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/kafka"
 	"pacelog/internal/memory"
@@ -27,8 +27,6 @@ const (
 	DefaultPeerAddress  = "127.0.0.1:9380"
 	DefaultHTTPAddress  = "127.0.0.1:9480"
 )
-
-var rackPattern = regexp.MustCompile(`^[\pL\pN._:/-]{0,64}$`)
 
 // Config is what an operator sets. An empty advertised address means the bound address.
 type Config struct {
@@ -122,8 +120,8 @@ func (c *Config) validate() error {
 	switch {
 	case c.NodeID < 0 || c.NodeID > ids.MaxNode:
 		return fmt.Errorf("--node-id %d is not between 0 and %d", c.NodeID, ids.MaxNode)
-	case !rackPattern.MatchString(c.Rack):
-		return fmt.Errorf("--rack %+q must be at most 64 letters, digits and the characters . _ : / -", c.Rack)
+	case controller.CheckRackName(c.Rack) != nil:
+		return fmt.Errorf("--rack %+q %w", c.Rack, controller.CheckRackName(c.Rack))
 	case c.MemoryLimitBytes < memory.MinLimitBytes:
 		return fmt.Errorf("--memory-limit is %d bytes; the minimum is %dMiB", c.MemoryLimitBytes, memory.MinLimitBytes>>20)
 	case c.IsInsecure && c.TLSDirectory != "":

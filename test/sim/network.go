@@ -190,6 +190,9 @@ func (e *endpoint) Send(peer ids.Node, lane transport.Lane, parts ...[]byte) boo
 	departureTime := e.process.uplink.sendFrame(now, lane, len(payload))
 	queue.idleTime = max(queue.idleTime, departureTime) + getTransferTime(int64(len(payload)), c.profile.networkBytesPerSecond)
 	delay := c.profile.networkDelay + c.drawInterval(c.profile.networkDelay/8) + e.process.extraNetworkDelay
+	if rate := e.process.uplink.retransmissionRate; rate > 0 && c.drawChance(rate) {
+		delay += retransmissionTimeout
+	}
 	queue.arrivalTime = max(queue.arrivalTime, queue.idleTime+delay)
 	delay = queue.arrivalTime - now
 	if c.drawChance(n.duplicateRate) {

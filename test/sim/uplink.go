@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	maxPacketBytes = 1400
+	maxPacketBytes        = 1400
+	retransmissionTimeout = 200 * time.Millisecond
 	// stuckLaneTimeout is when the kernel ends a connection whose data stays unacknowledged.
 	stuckLaneTimeout = 3 * time.Second
 )
@@ -18,6 +19,8 @@ type uplink struct {
 	// bytesPerSecond, unless 0, is shared by the Live and Bulk lanes to all peers.
 	bytesPerSecond int64
 	idleTime       time.Duration
+	// retransmissionRate is the share of frames that TCP delivers after retransmissionTimeout, ahead of the later ones.
+	retransmissionRate float64
 	// hasDeepQueue keeps the frames that a lane with a long delay would drop.
 	hasDeepQueue bool
 }

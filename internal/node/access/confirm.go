@@ -101,20 +101,20 @@ func (v *Verifier) ConfirmAccess(
 	}
 }
 
-// CanServeAsFollower reports whether g is in step with a leader, and keeps the link from that leader measured.
+// CanServeAsFollower reports whether g is in step with a leader on a node that is not unfit, and keeps the link from that leader measured.
 func CanServeAsFollower(g *group.Group) bool {
 	if g.GetLeader() == ids.NoNode {
 		return false
 	}
 	g.GetLink(g.GetLeader()).RequestDelayProbe()
-	return g.IsInStep()
+	return g.IsInStep() && !g.GetLink(g.GetSelf().Node).IsUnfit
 }
 
 // ListLaggingNodes returns the followers for which the leader g expects CanServeAsFollower to be false.
 func ListLaggingNodes(g *group.Group) (nodes []ids.Node) {
 	g.VisitProgress(func(progress raft.Progress) {
 		link := g.GetLink(progress.Member.Node)
-		if link.RequestDelayProbe(); link.IsDelayed || !progress.IsInStep {
+		if link.RequestDelayProbe(); link.IsDelayed || link.IsUnfit || !progress.IsInStep {
 			nodes = append(nodes, progress.Member.Node)
 		}
 	})

@@ -62,7 +62,7 @@ type Disk interface {
 // Peers is implemented by peers.Table.
 type Peers interface {
 	EnsurePeer(id ids.Node) *peers.Peer
-	ExchangeMissShares(judge func([]leadership.PeerOutcome) float64)
+	ExchangeMissShares(judge func([]leadership.PeerOutcome) (ownShare float64, isUnfit bool))
 }
 
 // Groups is implemented by group.Table.

@@ -155,9 +155,8 @@ func (m *Monitor) judgeOutcome() {
 		return
 	}
 	m.outcomeTime = m.Now()
-	m.Peers.ExchangeMissShares(func(outcomes []leadership.PeerOutcome) float64 {
-		m.monitor.JudgeOutcome(m.Now(), outcomes)
-		return m.monitor.GetMissShare()
+	m.Peers.ExchangeMissShares(func(outcomes []leadership.PeerOutcome) (float64, bool) {
+		return m.monitor.JudgeOutcome(m.Now(), outcomes)
 	})
 }
 

@@ -35,7 +35,7 @@ func (p *Peer) exchangesMissShares() bool { return p.maxClusterVersion >= versio
 
 // ExchangeMissShares passes the live peers that share a group to judge, keeps its results for GetPeerHealth, and sends
 // those peers the share that judge returns for this node.
-func (t *Table) ExchangeMissShares(judge func([]leadership.PeerOutcome) float64) {
+func (t *Table) ExchangeMissShares(judge func([]leadership.PeerOutcome) (ownShare float64, isUnfit bool)) {
 	var judged []*Peer
 	var outcomes []leadership.PeerOutcome
 	for _, p := range t.sharingPeers {
@@ -45,11 +45,13 @@ func (t *Table) ExchangeMissShares(judge func([]leadership.PeerOutcome) float64)
 			judged, outcomes = append(judged, p), append(outcomes, outcome)
 		}
 	}
-	ownShare := judge(outcomes)
+	ownShare, isUnfit := judge(outcomes)
+	t.EnsurePeer(t.Config.ID).Link.IsUnfit = isUnfit
 	report := wire.Writer{Buffer: []byte{messageMissShare}}
 	report.PutUint(uint64(ownShare * missShareScale))
 	for index, p := range judged {
 		p.misses.judgedShare = outcomes[index].MissShare
+		p.Link.IsUnfit = leadership.MissesMore(p.misses.judgedShare, ownShare)
 		if ownShare > 0 && p.exchangesMissShares() {
 			t.transmitFrame(p.ID, transport.Control, report.Buffer)
 		}
