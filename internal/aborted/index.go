@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sort"
 
-	"pacelog/internal/batch"
 	"pacelog/internal/wire"
 )
 
@@ -149,14 +148,4 @@ func decodeEntries(r *wire.Reader) (entries []Entry) {
 		entries = append(entries, entry)
 	}
 	return entries
-}
-
-// FindPage returns the page at pageOffset among concatenated batches, or nil. It aliases data.
-func FindPage(data []byte, pageOffset int64) []byte {
-	for b := range batch.Split(data) {
-		if b.GetBaseOffset() == pageOffset && b.IsControl() {
-			return b.DecodeMarker().Page
-		}
-	}
-	return nil
 }

@@ -12,14 +12,20 @@ import (
 
 // testLog holds an index with the pages that its markers would.
 type testLog struct {
-	index Index
-	pages map[int64][]byte
+	index      Index
+	pages      map[int64][]byte
+	batches    map[int64]batch.Batch // only for a rebuild
+	lostRanges []Range
 }
 
 func (l *testLog) findSet(start, end int64) (Set, error) {
-	search := l.index.StartSearch(start, end)
-	for pageOffset, isNeeded := search.GetNextPage(); isNeeded; pageOffset, isNeeded = search.GetNextPage() {
-		if err := search.AddPage(l.pages[pageOffset]); err != nil {
+	search := l.index.StartSearch(start, end, l.lostRanges)
+	for offsets, isNeeded := search.GetNextRead(); isNeeded; offsets, isNeeded = search.GetNextRead() {
+		data := l.batches[offsets.Start]
+		if page := l.pages[offsets.Start]; page != nil && data == nil {
+			data = buildMarker(batch.Marker{Page: page}, offsets.Start)
+		}
+		if err := search.AddBatches([][]byte{data}, offsets.Start+1); err != nil {
 			return nil, err
 		}
 	}
@@ -37,6 +43,31 @@ func buildRecord(producerID, offset int64) batch.Batch {
 	data := batch.BuildTransactional([]batch.Record{{}}, producerID, 0)
 	data.SetPosition(offset, 0)
 	return data
+}
+
+func buildMarker(marker batch.Marker, offset int64) batch.Batch {
+	data := batch.BuildMarker(marker, 0)
+	data.SetPosition(offset, 0)
+	return data
+}
+
+func TestLostPageIsRebuiltFromTheMarkers(t *testing.T) {
+	t.Parallel()
+	log := testLog{pages: map[int64][]byte{}, lostRanges: []Range{{7, 9}, {12, 13}}, batches: map[int64]batch.Batch{
+		0: buildRecord(1, 0), 1: buildMarker(batch.Marker{ProducerID: 1, OffsetCount: 1}, 1),
+		2: buildRecord(1, 2), 3: buildMarker(batch.Marker{ProducerID: 1, OffsetCount: 1, IsCommit: true}, 3),
+		4: buildRecord(2, 4), 5: buildRecord(3, 5), 6: buildRecord(4, 6), // The markers of producers 2 and 3 are lost.
+		9: buildRecord(2, 9), 10: buildMarker(batch.Marker{ProducerID: 2, OffsetCount: 1, IsCommit: true}, 10),
+		11: buildMarker(batch.Marker{ProducerID: 4, OffsetCount: 5, IsCommit: true}, 11),
+	}}
+	log.index.Entries = []Entry{{LastOffset: 11, PageOffset: 12, Level: 1}}
+	for offset, isAborted := range map[int64]bool{0: true, 2: false, 4: true, 5: true, 6: false, 9: false} {
+		for _, start := range []int64{0, offset} {
+			set, err := log.findSet(start, offset+1)
+			require.NoError(t, err)
+			require.Equal(t, isAborted, set.Contains(log.batches[offset]), "offset %d, from %d", offset, start)
+		}
+	}
 }
 
 // A page is planned from an earlier index than the one to which it is added, and the log loses the pages that it may.

@@ -9,20 +9,20 @@ import (
 	"pacelog/internal/wire"
 )
 
-// Search finds the aborted transactions that overlap a range of offsets. The caller reads the pages for it:
-//
-//	for offset, isNeeded := search.GetNextPage(); isNeeded; offset, isNeeded = search.GetNextPage() {
-//		search.AddPage(readPage(offset))
-//	}
+// Search finds the aborted transactions that overlap a range of offsets. The caller reads the log for it, until
+// GetNextRead needs nothing more.
 type Search struct {
 	start, end int64
-	pages      []Entry // not yet read
+	lostRanges []Range
+	pages      []Entry  // not yet read
+	rebuild    *rebuild // of a lost page, or nil
 	found      []Entry
 }
 
-// StartSearch covers the offsets [start, end), which must be below the last stable offset at the time of x.
-func (x *Index) StartSearch(start, end int64) Search {
-	s := Search{start: max(start, x.Start), end: end}
+// StartSearch covers the offsets [start, end), which must be below the last stable offset at the time of x. lostRanges
+// are those that recoveries have given up.
+func (x *Index) StartSearch(start, end int64, lostRanges []Range) Search {
+	s := Search{start: max(start, x.Start), end: end, lostRanges: lostRanges}
 	s.addEntries(x.Entries)
 	return s
 }
@@ -39,21 +39,44 @@ func (s *Search) addEntries(entries []Entry) {
 	}
 }
 
-// GetNextPage returns the offset of the marker whose page AddPage expects.
-func (s *Search) GetNextPage() (pageOffset int64, isNeeded bool) {
-	if len(s.pages) == 0 {
-		return 0, false
+// GetNextRead returns the offsets that AddBatches expects. It needs at least the batch at their start.
+func (s *Search) GetNextRead() (offsets Range, isNeeded bool) {
+	for s.rebuild == nil && len(s.pages) > 0 {
+		reference := s.pages[len(s.pages)-1]
+		if _, isLost := s.findLostRange(reference.PageOffset); !isLost {
+			return Range{reference.PageOffset, reference.PageOffset + 1}, true
+		}
+		s.pages, s.rebuild = s.pages[:len(s.pages)-1], &rebuild{nextOffset: max(s.start, reference.FirstOffset), lastOffset: reference.LastOffset}
+		s.advanceRebuild(0)
 	}
-	return s.pages[len(s.pages)-1].PageOffset, true
+	if s.rebuild == nil {
+		return Range{}, false
+	}
+	return Range{s.rebuild.nextOffset, s.rebuild.lastOffset + 1}, true
 }
 
-// AddPage takes the result of FindPage. Its error wraps ErrMissingPage.
-func (s *Search) AddPage(page []byte) error {
-	reference := s.pages[len(s.pages)-1]
+// AddBatches takes chunks of concatenated batches, which are all that the log has from the start of GetNextRead to
+// nextOffset. Its error wraps ErrMissingPage.
+func (s *Search) AddBatches(chunks [][]byte, nextOffset int64) error {
+	offsets, _ := s.GetNextRead()
+	var page []byte
+	for _, chunk := range chunks {
+		for data := range batch.Split(chunk) {
+			if s.rebuild != nil {
+				s.addRebuiltBatch(data)
+			} else if data.GetBaseOffset() == offsets.Start && data.IsControl() {
+				page = data.DecodeMarker().Page
+			}
+		}
+	}
+	if s.rebuild != nil && nextOffset > offsets.Start {
+		s.advanceRebuild(nextOffset)
+		return nil
+	}
 	r := wire.Reader{Buffer: page}
 	entries := decodeEntries(&r)
-	if r.Err != nil || len(entries) == 0 || entries[0].Level+1 != reference.Level {
-		return fmt.Errorf("%w at offset %d", ErrMissingPage, reference.PageOffset)
+	if r.Err != nil || len(entries) == 0 || entries[0].Level+1 != s.pages[len(s.pages)-1].Level {
+		return fmt.Errorf("%w at offset %d", ErrMissingPage, offsets.Start)
 	}
 	s.pages = s.pages[:len(s.pages)-1]
 	s.addEntries(entries)

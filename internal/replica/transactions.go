@@ -165,6 +165,14 @@ func (s *State) GetStableEnd() int64 {
 // GetMaxCompactionPoint is GetStableEnd, but stays at a batch boundary if retention has passed an open transaction.
 func (s *State) GetMaxCompactionPoint() int64 { return min(s.NextOffset, s.open.getFirstOffset()) }
 
+// ListLostOffsets returns the lost ranges for a search of s.Aborted.
+func (s *State) ListLostOffsets() (ranges []aborted.Range) {
+	for _, lost := range s.lostRanges {
+		ranges = append(ranges, aborted.Range(lost))
+	}
+	return ranges
+}
+
 // ListOpenTransactions returns the committed state, sorted by producer ID. The caller neither modifies nor keeps it.
 func (s *State) ListOpenTransactions() []OpenTransaction { return s.open.list }
 

@@ -382,3 +382,39 @@ func TestTransactionTakesLessThanFourAppends(t *testing.T) {
 		})
 	}
 }
+
+// The lost marker has a page, and ends a transaction without records. The earlier records are read and compacted as before.
+func TestLostPageOfAbortedTransactionsIsRebuilt(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 5, 3, func(s *scenario) {
+		client, m := s.initClient(s.createCoordinators(time.Hour, nil), false), s.getDataModel()
+		s.runTransaction(client, true, "a")
+		for range 2 {
+			s.runTransaction(client, false, "a")
+		}
+		s.blockBackfill()
+		s.scheduler.RunFor(tailExpiry)
+		s.followers[0].cutPower()
+		require.NoError(t, s.tryEnd(s.writeTransaction(client), true))
+		require.NotEmpty(t, s.restartAndRejoin(s.followers[0]).GetGaps())
+		page := m.batches[len(m.batches)-1].DecodeMarker().Page
+		require.NotEmpty(t, page)
+		s.scheduler.RunFor(time.Minute) // the marker leaves the WAL
+		s.followers[1].cutPower()
+		s.followers[1].replaceDisk(memfs.New(0))
+		s.followers[1].start()
+		s.leader.cutPower()
+		s.damageText(s.leader, ".seg", string(page))
+		s.leader.start()
+		s.network.shouldDrop = nil
+		s.scheduler.RunFor(20 * time.Second)
+
+		s.leader = s.awaitLeader()
+		require.ErrorIs(t, s.readCommitted(s.leader, 0).Err, node.ErrUnavailable)
+		request := node.RecoveryRequest{Group: dataGroup, KeepsMembership: true, LostRanges: s.leader.getReplica(dataGroup).GetGaps()}
+		s.awaitCall("the recovery", func(done func(error)) { s.leader.process.node.RecoverGroup(request, done) })
+		m.records[m.getNextOffset()-1].isAborted = true // lets the reads omit the lost marker
+		require.NoError(t, s.readCommittedRecords(s.leader, m))
+		s.compactEverything()
+	})
+}

@@ -189,7 +189,7 @@ func (c *Runner) startCompaction(g *group.Group) {
 	target := c.getCompactionTarget(g)
 	// Only the committed point is a batch boundary on every replica. A leader finds a lower one in its own compacted batches.
 	target.MaySplitBatch = target.CompactionPoint < g.GetState().CompactionPoint
-	target.Aborted = g.GetState().Aborted
+	target.Aborted, target.LostRanges = g.GetState().Aborted, g.GetState().ListLostOffsets()
 	job := compaction.NewJob(c.Stores.GetStore(g), target, c.Limits.CompactionBytes)
 	task.abandon = job.Abandon
 	isDone := false

@@ -41,7 +41,7 @@ func (r *pendingRead) startFiltering() (isStarted bool) {
 			r.openCount, isStarted = 1, true
 		}
 		r.openCount++
-		search := state.abortedIndex.StartSearch(batch.Batch(part.Chunks[0]).GetBaseOffset(), part.NextOffset)
+		search := state.abortedIndex.StartSearch(batch.Batch(part.Chunks[0]).GetBaseOffset(), part.NextOffset, state.group.GetState().ListLostOffsets())
 		r.service.readPages(state.group, &search, func(err error) {
 			if err != nil {
 				part.Err, part.Chunks, part.NextOffset = nodeerr.ErrUnavailable, nil, part.Offset
@@ -91,23 +91,25 @@ func filterChunks(chunks [][]byte, shouldKeep func(batch.Batch) bool) (kept [][]
 	return kept
 }
 
-// readPages gives search the pages that it needs from the local replica. A page in a gap is an error.
+// readPages gives search what it needs from the local replica. A page in a gap is an error.
 func (s *Service) readPages(g *group.Group, search *aborted.Search, done func(error)) {
-	pageOffset, isNeeded := search.GetNextPage()
+	offsets, isNeeded := search.GetNextRead()
 	if !isNeeded {
 		done(nil)
 		return
 	}
+	maxBytes := coldChunkBytes
+	if offsets.End == offsets.Start+1 {
+		maxBytes = 1
+	}
 	request := &Request{
-		Groups:      []GroupRead{{Group: g.ID, Offset: pageOffset, MaxBytes: 1, Term: access.NoTerm}},
-		Consistency: access.Local, MaxBytes: 1, searchEnd: pageOffset + 1, passesGaps: true,
+		Groups:      []GroupRead{{Group: g.ID, Offset: offsets.Start, MaxBytes: maxBytes, Term: access.NoTerm}},
+		Consistency: access.Local, MaxBytes: maxBytes, searchEnd: offsets.End, passesGaps: true,
 	}
 	request.Done = func() {
-		var page []byte
-		if chunks := request.Groups[0].Chunks; len(chunks) > 0 && !g.IsClosed {
-			page = aborted.FindPage(chunks[0], pageOffset)
-		}
-		if err := search.AddPage(page); err != nil {
+		if part := &request.Groups[0]; g.IsClosed {
+			done(nodeerr.ErrNotLeader)
+		} else if err := search.AddBatches(part.Chunks, part.NextOffset); err != nil {
 			done(err)
 		} else {
 			s.readPages(g, search, done)

@@ -31,7 +31,8 @@ type Target struct {
 	// AppendTimeIntervalMillis, unless it is 0, bounds by how much a merge of blocks postpones a record's deletion by age.
 	AppendTimeIntervalMillis int64
 	// Aborted has the outcome of every transaction with a record below CompactionPoint.
-	Aborted aborted.Index
+	Aborted    aborted.Index
+	LostRanges []aborted.Range
 }
 
 // IsNeeded reports, without I/O, whether a store with this coverage differs from target.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"pacelog/internal/aborted"
 	"pacelog/internal/batch"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
@@ -27,8 +28,8 @@ type pass struct {
 	regions      []region // sorted and disjoint
 	isDone       bool
 
-	cleanEnd int64            // below which earlier passes have removed the aborted records
-	pages    map[int64][]byte // of target.Aborted, by offset
+	cleanEnd int64                    // below which earlier passes have removed the aborted records
+	pages    map[aborted.Range][]byte // the markers with pages of target.Aborted
 
 	runPhase    func(*vfs.Usage) error
 	extentIndex int

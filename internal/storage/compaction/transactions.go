@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"pacelog/internal/aborted"
+	"pacelog/internal/batch"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
 )
@@ -16,31 +17,33 @@ func (p *pass) findAborted(block *segment.Block, usage *vfs.Usage) (aborted.Set,
 	if block.End <= p.cleanEnd {
 		return nil, nil
 	}
-	search := p.target.Aborted.StartSearch(block.Start, block.End)
-	for pageOffset, isNeeded := search.GetNextPage(); isNeeded; pageOffset, isNeeded = search.GetNextPage() {
-		page, err := p.readPage(pageOffset, usage)
-		if err == nil {
-			err = search.AddPage(page)
+	search := p.target.Aborted.StartSearch(block.Start, block.End, p.target.LostRanges)
+	for offsets, isNeeded := search.GetNextRead(); isNeeded; offsets, isNeeded = search.GetNextRead() {
+		if marker := p.pages[offsets]; marker != nil {
+			if err := search.AddBatches([][]byte{marker}, offsets.End); err != nil {
+				return nil, err
+			}
+			continue
 		}
-		if err != nil {
+		reader := blockReader{store: p.store, guard: p.guard, offset: offsets.Start}
+		if err := reader.readBlocks(offsets.End, usage, func(read *segment.Block, raw []byte) (bool, error) {
+			p.cachePage(offsets, raw)
+			return false, search.AddBatches([][]byte{raw}, read.End)
+		}); err != nil {
 			return nil, err
 		}
 	}
 	return search.GetSet(), nil
 }
 
-func (p *pass) readPage(pageOffset int64, usage *vfs.Usage) (page []byte, err error) {
-	if page = p.pages[pageOffset]; page != nil {
-		return page, nil
-	}
-	reader := blockReader{store: p.store, guard: p.guard, offset: pageOffset}
-	err = reader.readBlocks(pageOffset+1, usage, func(_ *segment.Block, raw []byte) (bool, error) {
-		page = bytes.Clone(aborted.FindPage(raw, pageOffset))
-		return false, nil
-	})
+// cachePage keeps the marker in raw that has exactly those offsets, if there is one.
+func (p *pass) cachePage(offsets aborted.Range, raw []byte) {
 	if p.pages == nil || len(p.pages) >= maxCachedPageCount {
-		p.pages = map[int64][]byte{}
+		p.pages = map[aborted.Range][]byte{}
 	}
-	p.pages[pageOffset] = page
-	return page, err
+	for data := range batch.Split(raw) {
+		if data.IsControl() && offsets == (aborted.Range{Start: data.GetBaseOffset(), End: data.GetNextOffset()}) {
+			p.pages[offsets] = bytes.Clone(data)
+		}
+	}
 }
