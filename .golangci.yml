@@ -52,20 +52,20 @@ linters:
       # Each rule names the packages at or below a layer, and denies the layer above.
       rules:
         server:
-          files: ["**/internal/{server,kafka,httpapi,admin,auth,node,controller,catchup,leadership,replica,raft,storage,transport,batch,delta,fairqueue,load,wire,loop,ids}/**", "!$test"]
+          files: ["**/internal/{server,kafka,httpapi,admin,auth,node,controller,catchup,leadership,replica,raft,storage,transport,aborted,batch,delta,fairqueue,load,wire,loop,ids}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/cli, desc: is in a higher layer}
         front-ends:
-          files: ["**/internal/{kafka,httpapi,admin,auth,node,controller,catchup,leadership,replica,raft,storage,transport,batch,delta,fairqueue,load,wire,loop,ids}/**", "!$test"]
+          files: ["**/internal/{kafka,httpapi,admin,auth,node,controller,catchup,leadership,replica,raft,storage,transport,aborted,batch,delta,fairqueue,load,wire,loop,ids}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/server, desc: is in a higher layer}
         services:
-          files: ["**/internal/{admin,auth,node,controller,catchup,leadership,replica,raft,storage,transport,batch,delta,fairqueue,load,wire,loop,ids}/**", "!$test"]
+          files: ["**/internal/{admin,auth,node,controller,catchup,leadership,replica,raft,storage,transport,aborted,batch,delta,fairqueue,load,wire,loop,ids}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/kafka, desc: is in a higher layer}
             - {pkg: pacelog/internal/httpapi, desc: is in a higher layer}
         node:
-          files: ["**/internal/{node,controller,catchup,leadership,replica,raft,storage,transport,batch,delta,fairqueue,load,wire,loop,ids}/**", "!$test"]
+          files: ["**/internal/{node,controller,catchup,leadership,replica,raft,storage,transport,aborted,batch,delta,fairqueue,load,wire,loop,ids}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/admin, desc: is in a higher layer}
             - {pkg: pacelog/internal/auth, desc: is in a higher layer}
@@ -126,18 +126,19 @@ linters:
             - {pkg: pacelog/internal/node/recovery, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/reuse, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/snapshots, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/transactions, desc: is in a higher layer}
         policies:
-          files: ["**/internal/{controller,catchup,leadership,replica,raft,storage,transport,batch,delta,fairqueue,load,wire,loop,ids}/**", "!$test"]
+          files: ["**/internal/{controller,catchup,leadership,replica,raft,storage,transport,aborted,batch,delta,fairqueue,load,wire,loop,ids}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/node, desc: is in a higher layer}
         replica:
-          files: ["**/internal/{replica,raft,storage,transport,batch,delta,fairqueue,load,wire,loop,ids}/**", "!$test"]
+          files: ["**/internal/{replica,raft,storage,transport,aborted,batch,delta,fairqueue,load,wire,loop,ids}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/controller, desc: is in a higher layer}
             - {pkg: pacelog/internal/catchup, desc: is in a higher layer}
             - {pkg: pacelog/internal/leadership, desc: is in a higher layer}
         core:
-          files: ["**/internal/{raft,storage,transport,batch,delta,fairqueue,load,wire,loop,ids}/**", "!$test"]
+          files: ["**/internal/{raft,storage,transport,aborted,batch,delta,fairqueue,load,wire,loop,ids}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/replica, desc: is in a higher layer}
         foundation:
