@@ -65,7 +65,7 @@ func TestStoppedVoterIsGivenUpOnlyByNameAndKeepsItsRecords(t *testing.T) {
 	}
 	require.Equal(t, formatNumberedLines(0, 200), values.String())
 
-	c.MustRun("", "topic", "delete", "t", "--force")
+	c.MustRun("", "topic", "delete", "t", "--purge", "--force")
 	c.WaitUntil("the deleted topic has no displaced replica", func(context.Context) error {
 		if _, err := os.Stat(directories[0]); !os.IsNotExist(err) {
 			return fmt.Errorf("%s exists", directories[0])

@@ -195,6 +195,9 @@ func (s *Service) runRestoreStep(request *http.Request, step *controller.Restore
 	if err != nil {
 		return nil, err
 	}
+	if step.Topic != nil {
+		return describeTopicRestore(catalog, step)
+	}
 	if catalog.Restore.BackupID != step.BackupID {
 		return nil, newError(api.CodeOutcomeUnknown, "node %d has not applied the start of the restore yet", s.node.GetID())
 	}
@@ -207,6 +210,18 @@ func (s *Service) runRestoreStep(request *http.Request, step *controller.Restore
 	return progress, nil
 }
 
+func describeTopicRestore(catalog *controller.Catalog, step *controller.RestoreStep) (*api.RestoreProgress, error) {
+	topic := catalog.FindRestoredTopic(step.BackupID, step.Topic)
+	if topic == nil {
+		return nil, newError(controller.CodeConflict, "the restored topic %q has been deleted", step.Topic.Name)
+	}
+	progress := &api.RestoreProgress{RestoreState: controller.RestoreState{BackupID: step.BackupID, IsFinished: !topic.IsRestoring()}, TopicConfig: &topic.Config}
+	for _, id := range topic.Groups {
+		progress.Groups = append(progress.Groups, *catalog.Groups[id])
+	}
+	return progress, nil
+}
+
 // getRestoreTarget returns the group of the running restore that the request's path names.
 func (s *Service) getRestoreTarget(request *http.Request) (ids.Group, error) {
 	id, err := parsePathNumber(request, "id")
@@ -214,17 +229,17 @@ func (s *Service) getRestoreTarget(request *http.Request) (ids.Group, error) {
 		return 0, err
 	}
 	catalog, err := s.getCatalog()
-	if err == nil && catalog.Restore.BackupID == "" { // another node has begun the restore
+	if err == nil && catalog.Groups[ids.Group(id)] == nil { // another node has begun the restore
 		catalog, err = s.getConfirmedCatalog(request.Context())
 	}
 	if err != nil {
 		return 0, err
 	}
+	if group := ids.Group(id); catalog.GetRestoringBackup(group) == request.PathValue("backup") && catalog.Groups[group] != nil {
+		return group, nil
+	}
 	if refusal := catalog.Restore.CheckRunning(request.PathValue("backup")); refusal != nil {
 		return 0, refusal
-	}
-	if group := ids.Group(id); catalog.Restore.HasGroup(group) && catalog.Groups[group] != nil {
-		return group, nil
 	}
 	return 0, newError(controller.CodeNotFound, "group ID %d is not being restored", id)
 }

@@ -79,7 +79,7 @@ func (c *clusterState) measureDecommission(id ids.Node, groups []ids.Group) *api
 		leader, isLeaderless := c.findReplica(group.Leader, group.ID), group.Health == api.GroupLeaderless
 		isIncomplete := leader != nil && len(leader.Gaps) > 0 && leader.CatchUp != nil && leader.CatchUp.Decision == catchup.NoOfferDecision
 		switch {
-		case (isLeaderless || isIncomplete) && c.catalog.Restore.IsRunning() && c.catalog.Restore.HasGroup(group.ID):
+		case (isLeaderless || isIncomplete) && c.catalog.GetRestoringBackup(group.ID) != "":
 			restoring = append(restoring, group.Name) // which `group recover` refuses
 		case isLeaderless:
 			leaderless = append(leaderless, group.Name)

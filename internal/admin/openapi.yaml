@@ -259,6 +259,41 @@ components:
             type: integer
           type: array
       type: object
+    DeleteTopicResponse:
+      properties:
+        purge_time:
+          format: date-time
+          type: string
+      type: object
+    DeletedTopic:
+      properties:
+        deletion_time:
+          format: date-time
+          type: string
+        group_count:
+          type: integer
+        name:
+          type: string
+        purge_time:
+          format: date-time
+          type: string
+        topic_id:
+          type: string
+      type: object
+    DeletedTopicRequest:
+      properties:
+        topic_id:
+          type: string
+      type: object
+    DeletedTopics:
+      properties:
+        is_unconfirmed:
+          type: boolean
+        topics:
+          items:
+            $ref: '#/components/schemas/DeletedTopic'
+          type: array
+      type: object
     Empty:
       properties: {}
       type: object
@@ -700,6 +735,10 @@ components:
           type: boolean
         next_group:
           type: integer
+        topic_config:
+          oneOf:
+            - $ref: '#/components/schemas/controller.TopicConfig'
+            - type: "null"
       type: object
     SafeToStop:
       properties:
@@ -1127,10 +1166,29 @@ components:
           items:
             type: integer
           type: array
+        topic:
+          oneOf:
+            - $ref: '#/components/schemas/controller.RestoreTopic'
+            - type: "null"
         users:
           items:
             $ref: '#/components/schemas/controller.User'
           type: array
+      type: object
+    controller.RestoreTopic:
+      properties:
+        is_finish:
+          type: boolean
+        name:
+          type: string
+        replica_count:
+          type: integer
+        set_config:
+          additionalProperties:
+            type: string
+          type: object
+        source:
+          $ref: '#/components/schemas/controller.Topic'
       type: object
     controller.SkippedGroups:
       properties:
@@ -1160,6 +1218,10 @@ components:
           type: object
         config:
           $ref: '#/components/schemas/controller.TopicConfig'
+        deletion:
+          oneOf:
+            - $ref: '#/components/schemas/controller.TopicDeletion'
+            - type: "null"
         generations:
           additionalProperties:
             type: integer
@@ -1188,6 +1250,10 @@ components:
           type: array
         replica_count:
           type: integer
+        restore:
+          oneOf:
+            - $ref: '#/components/schemas/controller.TopicRestore'
+            - type: "null"
       type: object
     controller.TopicConfig:
       properties:
@@ -1201,6 +1267,8 @@ components:
           type: boolean
         delete_retention_ms:
           type: integer
+        is_sealed:
+          type: boolean
         max_compaction_lag_ms:
           type: integer
         max_decompressed_record_bytes:
@@ -1219,6 +1287,22 @@ components:
           $ref: '#/components/schemas/controller.TimestampLimit'
         uses_log_append_time:
           type: boolean
+      type: object
+    controller.TopicDeletion:
+      properties:
+        deleted_ms:
+          type: integer
+        purge_ms:
+          type: integer
+      type: object
+    controller.TopicRestore:
+      properties:
+        backup_id:
+          type: string
+        source_id:
+          items:
+            type: integer
+          type: array
       type: object
     controller.User:
       properties:
@@ -1354,6 +1438,8 @@ components:
         log_end:
           type: integer
         log_start:
+          type: integer
+        stable_end:
           type: integer
         term:
           type: integer
@@ -1694,7 +1780,7 @@ paths:
           description: Success
         default:
           $ref: '#/components/responses/Error'
-      summary: Grant produce, consume or admin to a user, or to a user prefix that ends in *, on a resource of type topic or consumer-group; topic_prefix instead covers both types
+      summary: Grant or, with is_denied, deny a right to a user, or to a user prefix that ends in *, on a resource of type topic, consumer-group, transactional-id or cluster; topic_prefix instead covers all types
   /v1/admin/acls/remove:
     post:
       parameters:
@@ -1956,6 +2042,18 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: A consumer group's members, and its lag in each partition
+  /v1/admin/deleted-topics:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/DeletedTopics'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: The topics that can be undeleted
   /v1/admin/forgotten-groups:
     get:
       responses:
@@ -2318,7 +2416,7 @@ paths:
           description: Success
         default:
           $ref: '#/components/responses/Error'
-      summary: Begin a restore, add its users or ACLs, or finish it; idempotent
+      summary: Begin a restore of the cluster or of one topic, add its users or ACLs, or finish it; idempotent
   /v1/admin/restore/{backup}/groups/{id}/blocks:
     post:
       parameters:
@@ -2448,6 +2546,12 @@ paths:
           required: false
           schema:
             type: string
+        - description: ""
+          in: query
+          name: purge
+          required: false
+          schema:
+            type: string
         - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
           in: header
           name: If-Match
@@ -2459,11 +2563,11 @@ paths:
           content:
             application/json:
               schema:
-                $ref: '#/components/schemas/Empty'
+                $ref: '#/components/schemas/DeleteTopicResponse'
           description: Success
         default:
           $ref: '#/components/responses/Error'
-      summary: Delete a topic and its data
+      summary: Delete a topic; unless purge is true, it can be undeleted until purge_time
     get:
       parameters:
         - description: A topic name.
@@ -2570,6 +2674,66 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: Commit a compaction point in every group now
+  /v1/admin/topics/{topic}/purge:
+    post:
+      parameters:
+        - description: A topic name.
+          in: path
+          name: topic
+          required: true
+          schema:
+            type: string
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/DeletedTopicRequest'
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Empty'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: Remove the records of all deleted topics of this name and abandon its restore, or remove only those of topic_id
+  /v1/admin/topics/{topic}/undelete:
+    post:
+      parameters:
+        - description: A topic name.
+          in: path
+          name: topic
+          required: true
+          schema:
+            type: string
+        - description: The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 if a later command has named the same entity. Without it, a change that can delete records gets 428.
+          in: header
+          name: If-Match
+          required: false
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/DeletedTopicRequest'
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Topic'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: Give the last deleted topic of this name, or the one with topic_id, its name back
   /v1/admin/users:
     get:
       responses:
@@ -2604,7 +2768,7 @@ paths:
           description: Success
         default:
           $ref: '#/components/responses/Error'
-      summary: Store SCRAM credentials atomically; mode is create, rotate or upsert
+      summary: Store SCRAM credentials atomically; mode is create, rotate, upsert, or register for users without credentials
   /v1/admin/users/{user}:
     delete:
       parameters:

@@ -42,7 +42,10 @@ var routeSummaries = map[string]string{
 	"PUT /topics/{topic}":                  "Create a topic, and wait up to 10 s for its leaders; config must set cleanup.policy",
 	"GET /topics/{topic}":                  "A topic's settings and groups, and how far back its whole history goes",
 	"PATCH /topics/{topic}":                "Change a topic's settings, group count or replica count",
-	"DELETE /topics/{topic}":               "Delete a topic and its data",
+	"DELETE /topics/{topic}":               "Delete a topic; unless purge is true, it can be undeleted until purge_time",
+	"GET /deleted-topics":                  "The topics that can be undeleted",
+	"POST /topics/{topic}/undelete":        "Give the last deleted topic of this name, or the one with topic_id, its name back",
+	"POST /topics/{topic}/purge":           "Remove the records of all deleted topics of this name and abandon its restore, or remove only those of topic_id",
 	"POST /topics/{topic}/compact":         "Commit a compaction point in every group now",
 	"GET /groups":                          "All groups, or those of one topic",
 	"GET /groups/{group}":                  "A group with its replicas and leader changes",
@@ -55,18 +58,18 @@ var routeSummaries = map[string]string{
 	"POST /forgotten-groups/adopt":         "Create a topic from forgotten groups; config must set cleanup.policy",
 	"POST /forgotten-groups/delete":        "Delete forgotten groups and their records",
 	"GET /users":                           "All user names",
-	"POST /users":                          "Store SCRAM credentials atomically; mode is create, rotate or upsert",
+	"POST /users":                          "Store SCRAM credentials atomically; mode is create, rotate, upsert, or register for users without credentials",
 	"DELETE /users/{user}":                 "Revoke a user, and remove the ACLs that name exactly that user",
 	"POST /users/revoke-all":               "Delete every user and ACL, and revoke the admin certificates before the caller's; idempotent",
 	"GET /acls":                            "All ACLs",
-	"POST /acls":                           "Grant produce, consume or admin to a user, or to a user prefix that ends in *, on a resource of type topic or consumer-group; topic_prefix instead covers both types",
+	"POST /acls":                           "Grant or, with is_denied, deny a right to a user, or to a user prefix that ends in *, on a resource of type topic, consumer-group, transactional-id or cluster; topic_prefix instead covers all types",
 	"POST /acls/remove":                    "Remove an ACL, given as it is listed",
 
 	"GET /backup/catalog":                                           "Topics, settings, users with their SCRAM verifiers, and ACLs",
 	"POST /backup/groups/{id}/snapshot":                             "A group's committed state; only its leader answers",
 	"POST /backup/groups/{id}/blocks":                               "The first stored blocks of a range, from the node that took the snapshot",
 	"GET /backup/groups/{id}/producers/{file}/{position}":           "A part of one of a snapshot's producer files, from the node that took it",
-	"POST /restore":                                                 "Begin a restore, add its users or ACLs, or finish it; idempotent",
+	"POST /restore":                                                 "Begin a restore of the cluster or of one topic, add its users or ACLs, or finish it; idempotent",
 	"PUT /restore/{backup}/groups/{id}/replica/{offset}":            "Create this node's replica from a snapshot's state and a log start, and list what it lacks; idempotent",
 	"POST /restore/{backup}/groups/{id}/blocks":                     "Store blocks in this node's replica; idempotent",
 	"PUT /restore/{backup}/groups/{id}/producers/{file}/{position}": "Store a part of a producer file in this node's replica; idempotent",
@@ -165,7 +168,7 @@ func buildOpenAPI(t *testing.T) object {
 		for _, match := range regexp.MustCompile(`\{(\w+)\}`).FindAllStringSubmatch(path, -1) {
 			addParameter(match[1], "path")
 		}
-		if name := queryParameters[key]; name != "" {
+		for _, name := range queryParameters[key] {
 			addParameter(name, "query")
 		}
 		if api.TakesVersion(method, strings.TrimPrefix(path, api.PathPrefix)) {

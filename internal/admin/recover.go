@@ -37,7 +37,7 @@ func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) 
 	if err != nil {
 		return nil, err
 	}
-	if restore := s.node.GetCatalog().Restore; restore.IsRunning() && restore.HasGroup(group.ID) {
+	if s.node.GetCatalog().GetRestoringBackup(group.ID) != "" {
 		return nil, newError(controller.CodeConflict, "group %s is being restored; decommission the lost nodes, and repeat `pacelog backup restore`", group.GetName())
 	}
 	if !slices.Contains([]api.StaleCopyPolicy{"", api.UseStaleCopies, api.IgnoreStaleCopies}, body.StaleCopies) {

@@ -66,6 +66,9 @@ func (s *Service) getRoutes() map[string]http.Handler {
 		"PATCH" + prefix + "/topics/{topic}":                serveJSON(s.alterTopic),
 		"DELETE" + prefix + "/topics/{topic}":               serveJSON(s.deleteTopic),
 		"POST" + prefix + "/topics/{topic}/compact":         serveJSON(s.compactTopic),
+		"POST" + prefix + "/topics/{topic}/undelete":        serveJSON(s.undeleteTopic),
+		"POST" + prefix + "/topics/{topic}/purge":           serveJSON(s.purgeTopic),
+		"GET" + prefix + "/deleted-topics":                  serveJSON(s.listDeletedTopics),
 		"GET" + prefix + "/groups":                          serveJSON(s.listGroups),
 		"GET" + prefix + "/groups/{group}":                  serveJSON(s.describeGroup),
 		"POST" + prefix + "/groups/{group}/transfer-leader": serveJSON(s.transferLeader),
@@ -147,10 +150,10 @@ func checkRight(request *http.Request) error {
 	return newError(codeForbidden, "the request needs the admin right on topic %.260q", topic)
 }
 
-// queryParameters holds the parameter of each route that has one.
-var queryParameters = map[string]string{
-	"GET /groups": "topic", "GET /consumer-groups/detail": "name", "GET /nodes/{node}/report": "replicas",
-	"DELETE /topics/{topic}": "topic_id",
+// queryParameters holds the parameters of each route that has any.
+var queryParameters = map[string][]string{
+	"GET /groups": {"topic"}, "GET /consumer-groups/detail": {"name"}, "GET /nodes/{node}/report": {"replicas"},
+	"DELETE /topics/{topic}": {"topic_id", "purge"},
 }
 
 // checkQuery keeps a parameter such as dry_run from being ignored.
@@ -161,7 +164,7 @@ func checkQuery(request *http.Request) error {
 	}
 	supported := queryParameters[strings.Replace(request.Pattern, api.PathPrefix, "", 1)]
 	for _, name := range slices.Sorted(maps.Keys(query)) {
-		if request.Pattern != "/" && (name != supported || len(query[name]) > 1) {
+		if request.Pattern != "/" && (!slices.Contains(supported, name) || len(query[name]) > 1) {
 			return newError(controller.CodeInvalid, "query parameter %.80q is unknown or repeated", name)
 		}
 	}

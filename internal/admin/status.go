@@ -60,6 +60,9 @@ func (c *clusterState) classifyGroups() groupFindings {
 	// Without the next moves, a rebalancing would seem to end after each round of moves.
 	nextMoves := controller.GetNextMoves(c.catalog, c.getControllerView())
 	for _, group := range c.describeGroups(c.catalog.GetGroupIDs()) {
+		if c.catalog.IsHiddenGroup(group.ID) && c.catalog.GetRestoringBackup(group.ID) != "" {
+			continue // it has no leader until its upload has ended, and no client waits for it
+		}
 		if group.Health == api.GroupLeaderless {
 			findings.leaderless = append(findings.leaderless, group.Name)
 			continue
@@ -103,7 +106,7 @@ func (c *clusterState) buildStatus() *api.Status {
 	findings := c.classifyGroups()
 	status := &api.Status{
 		Problems: []api.Problem{}, Warnings: []api.Problem{}, Time: c.now, MetadataLeader: c.describeGroup(c.catalog.Groups[ids.MetadataGroup], nil).Leader,
-		TopicCount: len(c.catalog.Topics), GroupCount: len(c.catalog.Groups) - 1, LeaderlessGroupCount: len(findings.leaderless),
+		TopicCount: len(c.catalog.Topics) - len(c.catalog.ListDeletedTopics()), GroupCount: len(c.catalog.Groups) - 1, LeaderlessGroupCount: len(findings.leaderless),
 		AtRiskGroupCount: len(findings.atRisk), MovingGroupCount: len(findings.moving), CatchUp: c.sumCatchUp(), Nodes: c.describeNodes(nodes),
 	}
 	addGroups := func(list *[]api.Problem, kind api.ProblemKind, condition string, names []string) {
@@ -126,6 +129,12 @@ func (c *clusterState) buildStatus() *api.Status {
 	if c.catalog.Restore.IsRunning() {
 		message := "a restore has not finished; if `pacelog backup restore` is not running, repeat it"
 		*problems = append(*problems, api.Problem{Kind: api.ProblemRestoring, Message: message})
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.catalog.Topics)) {
+		if topic := c.catalog.Topics[name]; topic.IsRestoring() {
+			message := fmt.Sprintf("the restore of topic %s has not finished; if `pacelog backup restore` is not running, repeat it or run `pacelog topic purge`", topic.GetPublicName())
+			*warnings = append(*warnings, api.Problem{Kind: api.ProblemRestoring, Message: message})
+		}
 	}
 	addGroups(problems, api.ProblemLeaderless, "no leader", findings.leaderless)
 	appendProblems, appendWarnings := c.describeAppendFailures()
@@ -199,11 +208,11 @@ var recoveryAdvice = regexp.MustCompile("`pacelog group recover (.+):[0-9]+`$")
 // isCausedByRestore reports whether a node's problem is a gap that the running restore has yet to fill.
 func (c *clusterState) isCausedByRestore(problem string) bool {
 	match := recoveryAdvice.FindStringSubmatch(problem)
-	if match == nil || !c.catalog.Restore.IsRunning() {
+	if match == nil {
 		return false
 	}
 	topic := c.catalog.Topics[match[1]]
-	return topic != nil && c.catalog.Restore.HasGroup(topic.Groups[0])
+	return topic != nil && c.catalog.GetRestoringBackup(topic.Groups[0]) != ""
 }
 
 func describeCatchUp(node api.Node, groups []string) api.Problem {

@@ -80,6 +80,9 @@ func (s *Service) listTopics(request *http.Request, _ *api.Empty) (*api.Topics, 
 	leaders := state.getLeaderReports()
 	topics := []api.Topic{}
 	for _, name := range slices.Sorted(maps.Keys(catalog.Topics)) {
+		if catalog.Topics[name].IsHidden() {
+			continue
+		}
 		topic := s.summarizeTopic(catalog.Topics[name])
 		topic.Rate = state.sumRates(catalog.Topics[name], leaders)
 		topics = append(topics, topic)
@@ -140,17 +143,6 @@ func (s *Service) changeTopic(request *http.Request, addsGroups bool, command co
 		s.waitUntil(request.Context(), leaderTimeout, func() bool { return s.countLeaderless(topic.Groups) == 0 })
 	}
 	return new(s.summarizeTopic(topic)), nil
-}
-
-func (s *Service) deleteTopic(request *http.Request, _ *api.Empty) (*api.Empty, error) {
-	deletion := &controller.DeleteTopic{Name: request.PathValue("topic")}
-	if query := request.URL.Query(); query.Has("topic_id") {
-		id, err := hex.DecodeString(query.Get("topic_id"))
-		if copy(deletion.ID[:], id); err != nil || len(id) != len(deletion.ID) || deletion.ID == [16]byte{} {
-			return nil, newError(controller.CodeInvalid, "topic_id %.80q is not the ID of a topic: expected 32 hexadecimal digits", query.Get("topic_id"))
-		}
-	}
-	return s.runCommand(request, controller.Command{DeleteTopic: deletion})
 }
 
 func (s *Service) describeTopic(request *http.Request, _ *api.Empty) (*api.TopicDetail, error) {

@@ -46,6 +46,8 @@ type BlocksRequest struct {
 type RestoreProgress struct {
 	controller.RestoreState
 	Groups []controller.Group `json:"groups"`
+	// TopicConfig is set for a step that restores one topic. Groups is then in the order of its partitions.
+	TopicConfig *controller.TopicConfig `json:"topic_config,omitempty"`
 }
 
 // EncodeSnapshotBlocks returns the response to a BlocksRequest: two varints, then the blocks as they are stored.

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"net/http"
-	"net/url"
 	"time"
 
 	"pacelog/internal/controller"
@@ -111,19 +110,4 @@ func (c *Client) AlterTopic(ctx context.Context, request AlterTopicRequest) (*To
 // CompactTopic discards all but the latest record per key of a compacted topic's older history.
 func (c *Client) CompactTopic(ctx context.Context, name string, request CompactRequest) (*CompactResponse, error) {
 	return callTopic[CompactResponse](ctx, c, http.MethodPost, name, "/compact", request)
-}
-
-// DeleteTopic deletes a topic and its data.
-func (c *Client) DeleteTopic(ctx context.Context, name string) error {
-	return c.DeleteTopicWithID(ctx, name, "")
-}
-
-// DeleteTopicWithID is DeleteTopic for the topic with that TopicDetail.ID only, unless id is empty.
-func (c *Client) DeleteTopicWithID(ctx context.Context, name, id string) error {
-	query := ""
-	if id != "" {
-		query = "?topic_id=" + url.QueryEscape(id)
-	}
-	_, err := callTopic[Empty](ctx, c, http.MethodDelete, name, query, nil)
-	return err
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"pacelog/internal/controller"
 )
 
 // verifyConcurrency is the number of groups that VerifyCluster compares at a time.
@@ -72,6 +74,7 @@ func (c *Client) VerifyCluster(ctx context.Context, topic string, onProgress fun
 	if err != nil {
 		return nil, err
 	}
+	list.Groups = slices.DeleteFunc(list.Groups, func(group Group) bool { return controller.IsHiddenName(group.Topic) }) // they serve no reads
 	total := &Verification{IsEqual: true, IsComplete: true, Findings: []GroupVerification{}}
 	var mutex sync.Mutex
 	workers, ctx := errgroup.WithContext(ctx)

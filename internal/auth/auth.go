@@ -70,9 +70,10 @@ func (p *Principal) IsAllowedAny(right Right) bool {
 	return p.getCatalog == nil || p.getCatalog().HasRightOnAny(p.Name, right)
 }
 
-// CanDescribe reports whether the principal may describe a topic, or see the names of all topics for "".
+// CanDescribe reports whether the principal may describe a topic, or see the names of all topics for "". Nobody
+// sees a hidden topic.
 func (p *Principal) CanDescribe(name string) bool {
-	return p.getCatalog == nil || p.getCatalog().IsVisible(p.Name, name)
+	return !controller.IsHiddenName(name) && (p.getCatalog == nil || p.getCatalog().IsVisible(p.Name, name))
 }
 
 // IsOperator reports whether the principal may operate the cluster.

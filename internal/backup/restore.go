@@ -37,6 +37,8 @@ type RestoreOptions struct {
 	ReplicaCount int
 	TopicConfig  map[string]string
 	Credentials  api.CredentialPolicy // empty keeps them
+	// Topic, if set, restores only that topic, into a running cluster. NewName may rename it.
+	Topic, NewName string
 }
 
 // restoration is one run of Restore.
@@ -48,6 +50,8 @@ type restoration struct {
 	// needsCompaction selects the groups whose retention by size must not start before they are as compacted as their source.
 	needsCompaction map[ids.Group]bool
 	isLeaving       map[ids.Node]bool
+	// sourceGroups maps each restored group's ID to that in the backup. It is nil if the groups keep their IDs.
+	sourceGroups map[ids.Group]ids.Group
 }
 
 // Restore verifies the backup, loads it into a new cluster, and waits until all replicas hold it. Each step is
@@ -63,6 +67,9 @@ func (b *Backup) Restore(ctx context.Context, cluster *Cluster, options RestoreO
 		return nil, fmt.Errorf("the backup has cluster version %d, and the cluster has version %d; "+
 			"upgrade every node, then run pacelog cluster finalize-upgrade", b.manifest.ClusterVersion, target.ClusterVersion)
 	}
+	if options.Topic != "" {
+		return r.restoreTopic(ctx, options)
+	}
 	summary, err := b.Verify(ctx, progress)
 	if err != nil {
 		return nil, err
@@ -76,26 +83,41 @@ func (b *Backup) Restore(ctx context.Context, cluster *Cluster, options RestoreO
 	if placement.IsFinished {
 		return summary, ErrAlreadyRestored
 	}
-	if err := r.findLeavingNodes(ctx); err != nil {
-		return nil, err
-	}
-	var totalBytes int64
-	for _, group := range b.manifest.Groups {
-		totalBytes += group.sumChunkBytes()
-	}
-	progress.StartPhase("uploading", totalBytes)
-	if err := runWorkers(ctx, placement.Groups, r.restoreGroup); err != nil {
-		return nil, err
-	}
-	progress.StartPhase("replicating", totalBytes)
 	if err := r.findGroupsToCompact(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.waitForReplicas(ctx); err != nil {
+	if err := r.restoreGroups(ctx, placement.Groups); err != nil {
 		return nil, err
 	}
 	return b.manifest.summarize(r.copiedBytes.Load()), r.finishCatalog(ctx, options.Credentials == api.ResetCredentials)
 }
+
+// restoreGroups returns once every voter of groups holds its records.
+func (r *restoration) restoreGroups(ctx context.Context, groups []controller.Group) error {
+	if err := r.findLeavingNodes(ctx); err != nil {
+		return err
+	}
+	var totalBytes int64
+	for _, group := range r.manifest.Groups {
+		totalBytes += group.sumChunkBytes()
+	}
+	r.progress.StartPhase("uploading", totalBytes)
+	if err := runWorkers(ctx, groups, r.restoreGroup); err != nil {
+		return err
+	}
+	r.progress.StartPhase("replicating", totalBytes)
+	return r.waitForReplicas(ctx)
+}
+
+func (r *restoration) getSourceID(id ids.Group) ids.Group {
+	if r.sourceGroups == nil {
+		return id
+	}
+	return r.sourceGroups[id]
+}
+
+// getCopy returns nil for a group that is not being restored.
+func (r *restoration) getCopy(id ids.Group) *groupCopy { return r.manifest.Groups[r.getSourceID(id)] }
 
 func (r *restoration) runStep(ctx context.Context, step controller.RestoreStep) (*api.RestoreProgress, error) {
 	step.BackupID = r.manifest.ID
@@ -135,10 +157,10 @@ func (r *restoration) finishCatalog(ctx context.Context, resetsCredentials bool)
 // restoreGroup uploads the data to the first initial voter, and only then creates the others, which backfill from it.
 func (r *restoration) restoreGroup(ctx context.Context, group controller.Group) error {
 	upload := groupUpload{restoration: r, target: api.RestoreTarget{BackupID: r.manifest.ID, Group: group.ID}}
-	if upload.copy = r.manifest.Groups[group.ID]; upload.copy == nil {
+	if upload.copy = r.getCopy(group.ID); upload.copy == nil {
 		return fmt.Errorf("%w: %s lacks group %s", ErrDamaged, r.directory.getManifestPath(), group.GetName())
 	}
-	state, err := r.directory.readVerified(group.ID, upload.copy.State)
+	state, err := r.directory.readVerified(r.getSourceID(group.ID), upload.copy.State)
 	if err != nil {
 		return err
 	}
@@ -254,7 +276,7 @@ func (u *groupUpload) sendMissingData(ctx context.Context, client *api.Client, n
 }
 
 func (u *groupUpload) sendProducers(ctx context.Context, client *api.Client, producers producerFile) error {
-	opened, err := u.directory.openFile(u.target.Group, producers.file)
+	opened, err := u.directory.openFile(u.getSourceID(u.target.Group), producers.file)
 	if err != nil {
 		return err
 	}
@@ -273,7 +295,7 @@ func (u *groupUpload) sendProducers(ctx context.Context, client *api.Client, pro
 }
 
 func (u *groupUpload) sendChunk(ctx context.Context, client *api.Client, sent chunk) error {
-	content, err := u.directory.readVerified(u.target.Group, sent.file)
+	content, err := u.directory.readVerified(u.getSourceID(u.target.Group), sent.file)
 	if err != nil {
 		return err
 	}
@@ -309,7 +331,7 @@ func (r *restoration) pollReplicas(ctx context.Context, isReplicated map[*groupC
 	}
 	isDone = true
 	for _, group := range list.Groups {
-		switch restored := r.manifest.Groups[group.ID]; {
+		switch restored := r.getCopy(group.ID); {
 		case restored == nil || isReplicated[restored]:
 		case group.Health != api.GroupHealthy && group.Health != api.GroupMoving && !isDone: // one such group per poll is inspected
 		default:
@@ -359,7 +381,7 @@ func (r *restoration) areVotersComplete(ctx context.Context, id ids.Group) (bool
 		return false, err
 	}
 	var requiredPoint int64
-	end := r.manifest.Groups[id].Offsets.End
+	end := r.getCopy(id).Offsets.End
 	if r.needsCompaction[id] {
 		requiredPoint = min(leader.Position.CompactionPoint, end)
 		if leader.AllowedCompactionPoint != nil {
@@ -426,8 +448,8 @@ func (r *restoration) checkVoterDisk(ctx context.Context, groupName string, vote
 // hasSyncedRecords reports whether a voter's restored records survive a power loss. Its report lists only unwritten ones
 // as gaps, but a repeated RestoreReplica lists all that are not durable.
 func (r *restoration) hasSyncedRecords(ctx context.Context, voter ids.Node, id ids.Group) (bool, error) {
-	restored := r.manifest.Groups[id]
-	state, err := r.directory.readVerified(id, restored.State)
+	restored := r.getCopy(id)
+	state, err := r.directory.readVerified(r.getSourceID(id), restored.State)
 	if err != nil {
 		return false, err
 	}

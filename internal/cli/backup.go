@@ -14,7 +14,7 @@ import (
 )
 
 func newBackupCommand() *cobra.Command {
-	return newParentCommand("backup", "Copy a running cluster to a directory, and restore it into a new cluster",
+	return newParentCommand("backup", "Copy a running cluster to a directory, and restore it or one of its topics",
 		newBackupCreateCommand(), newBackupVerifyCommand(), newBackupRestoreCommand())
 }
 
@@ -142,18 +142,24 @@ func newBackupRestoreCommand() *cobra.Command {
 	var credentials string
 	command := newAdminCommand(&cobra.Command{
 		Use:   "restore DIRECTORY",
-		Short: "Load a backup into a new cluster",
+		Short: "Load a backup into a new cluster, or one of its topics into a running one",
 		Long: `Verify a backup, load it into an initialized cluster of any size that has never had a topic, and wait until
 every replica holds it. An interrupted run continues when it is repeated, with the flags of the first; others are refused.
-Retention counts from the original appends, so records of an old backup expire at once unless --set extends it.`,
-		Example: "  pacelog backup restore /mnt/backup/pacelog\n  pacelog backup restore /mnt/backup/pacelog --replicas 1 --set retention.ms=-1",
+Retention counts from the original appends, so records of an old backup expire at once unless --set extends it.
+
+With --topic, only that topic's records, settings and producer state are loaded, into any cluster. Clients see the
+topic once it is complete.`,
+		Example: "  pacelog backup restore /mnt/backup/pacelog\n  pacelog backup restore /mnt/backup/pacelog --replicas 1 --set retention.ms=-1\n" +
+			"  pacelog backup restore /mnt/backup/pacelog --topic shipments --as shipments-monday",
 	}, func(s *session, arguments []string) (err error) {
 		if options.TopicConfig, err = parseAssignments(assignments); err != nil {
 			return fmt.Errorf("--set: %w", err)
 		}
 		options.Credentials = api.CredentialPolicy(credentials)
 		switch tlsConfig := s.connection.tlsConfig; {
-		case options.Credentials == api.KeepCredentials || options.Credentials == "" && tlsConfig == nil:
+		case options.Topic == "" && options.NewName != "", options.Topic != "" && credentials != "", options.Topic == "" && s.command.Flags().Changed("topic"):
+			return errors.New("--as needs --topic, which needs a name and excludes --credentials")
+		case options.Topic != "" || options.Credentials == api.KeepCredentials || options.Credentials == "" && tlsConfig == nil:
 		case options.Credentials != api.ResetCredentials:
 			return errors.New("the backup lacks every later revocation, so --credentials must be " + api.CredentialPolicyHelp)
 		case tlsConfig == nil || len(tlsConfig.Certificates) == 0:
@@ -167,10 +173,11 @@ Retention counts from the original appends, so records of an old backup expire a
 		progress := &backupProgress{output: s.output}
 		summary, err := opened.Restore(s.ctx, s.newBackupCluster(), options, progress)
 		progress.clearBar()
+		isRepeated := errors.Is(err, backup.ErrAlreadyRestored) || errors.Is(err, backup.ErrTopicAlreadyRestored)
 		switch refusal, isRefusal := errors.AsType[*api.Error](err); {
-		case (err == nil || errors.Is(err, backup.ErrAlreadyRestored)) && checkTruncation(summary) != nil:
+		case (err == nil || isRepeated) && checkTruncation(summary) != nil:
 			return fmt.Errorf("%w; the rest is restored, and the cluster can be used", checkTruncation(summary))
-		case errors.Is(err, backup.ErrAlreadyRestored):
+		case isRepeated:
 			return s.printMessage(summary, "Nothing was changed: %v.", err)
 		case isRefusal && refusal.Code == string(controller.CodeInvalidReplicaCount):
 			return fmt.Errorf("%w; add nodes, or choose another count with --replicas", err)
@@ -180,6 +187,8 @@ Retention counts from the original appends, so records of an old backup expire a
 		return s.printMessage(summary, "Restored %s.%s", describeBackup(summary), describeSplitTransactions(summary))
 	})
 	command.Flags().IntVar(&options.ReplicaCount, "replicas", 0, "replica `count` of every topic (default: as in the backup)")
+	command.Flags().StringVar(&options.Topic, "topic", "", "`name` of the only topic to restore, into a running cluster")
+	command.Flags().StringVar(&options.NewName, "as", "", "new `name` for --topic")
 	command.Flags().StringVar(&credentials, "credentials", "", "`policy`, required with TLS: "+api.CredentialPolicyHelp)
 	command.Flags().StringArrayVar(&assignments, "set", nil, "topic setting as `NAME=VALUE`, for every topic; repeatable")
 	return command

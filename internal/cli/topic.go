@@ -20,7 +20,7 @@ import (
 func newTopicCommand() *cobra.Command {
 	return newParentCommand("topic", "Create, inspect, change and delete topics",
 		newTopicCreateCommand(), newTopicListCommand(), newTopicDescribeCommand(),
-		newTopicAlterCommand(), newTopicCompactCommand(), newTopicDeleteCommand())
+		newTopicAlterCommand(), newTopicCompactCommand(), newTopicDeleteCommand(), newTopicUndeleteCommand(), newTopicPurgeCommand())
 }
 
 // decimalCount is an int flag for which a leading zero does not mean octal.
@@ -120,11 +120,15 @@ func (s *session) warnIfUnconfirmed(isUnconfirmed bool) {
 }
 
 func newTopicListCommand() *cobra.Command {
-	return newAdminCommand(&cobra.Command{
+	var showsDeleted bool
+	command := newAdminCommand(&cobra.Command{
 		Use:     "list",
 		Short:   "List the topics with their append rates",
 		Example: "  pacelog topic list",
 	}, func(s *session, _ []string) error {
+		if showsDeleted {
+			return showDeletedTopics(s)
+		}
 		_, err := show(s, func() (*api.Topics, error) { return s.client.ListTopics(s.ctx) }, func(w io.Writer, list *api.Topics) {
 			s.warnIfUnconfirmed(list.IsUnconfirmed)
 			writeRow(w, "TOPIC", "GROUPS", "REPLICAS", "POLICY", "LEADERLESS", "RECORDS/S", "RATE")
@@ -138,6 +142,8 @@ func newTopicListCommand() *cobra.Command {
 		})
 		return err
 	})
+	command.Flags().BoolVar(&showsDeleted, "deleted", false, "list the deleted topics that can be undeleted instead")
+	return command
 }
 
 func newTopicDescribeCommand() *cobra.Command {
@@ -323,24 +329,4 @@ func describeUncountedGroups(topic *api.TopicDetail) string {
 		return ""
 	}
 	return fmt.Sprintf("; the size of %s without a leader is unknown", formatCount(count, "group"))
-}
-
-func newTopicDeleteCommand() *cobra.Command {
-	return addForceFlag(newAdminCommand(&cobra.Command{
-		Use:     "delete TOPIC",
-		Short:   "Delete a topic and its records",
-		Example: "  pacelog topic delete events",
-	}, func(s *session, arguments []string) error {
-		topic, err := s.client.DescribeTopic(s.ctx, arguments[0])
-		if err != nil {
-			return err
-		}
-		if err := s.confirm("This deletes topic %s and all of its records for good. Its leaders report %s%s.", topic.Name, formatBytes(topic.RawBytes), describeUncountedGroups(topic)); err != nil {
-			return err
-		}
-		if err := s.client.DeleteTopicWithID(s.ctx, topic.Name, topic.ID); err != nil {
-			return err
-		}
-		return s.printMessage(topic.Topic, "Deleted topic %s.", topic.Name)
-	}))
 }

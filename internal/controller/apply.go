@@ -124,14 +124,19 @@ func (c *Catalog) applyRecord(kind, name string, value []byte, other *Catalog) e
 func (c *Catalog) applyTopic(name string, value []byte) error {
 	if previous := c.Topics[name]; previous != nil {
 		delete(c.Topics, name)
-		delete(c.topicsByID, previous.ID)
+		if c.topicsByID[previous.ID] == previous {
+			delete(c.topicsByID, previous.ID)
+		}
 	}
 	if value == nil {
 		return nil
 	}
 	topic := &Topic{}
 	err := json.Unmarshal(value, topic)
-	c.Topics[name], c.topicsByID[topic.ID] = topic, topic
+	if c.Topics[name] = topic; !topic.IsHidden() {
+		c.topicsByID[topic.ID] = topic
+	}
+	c.renameGroups(topic)
 	return err
 }
 

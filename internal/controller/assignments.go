@@ -121,7 +121,7 @@ func planReassign(catalog *Catalog, view View, command *Reassign) (records []bat
 		return nil, err
 	}
 	previous := catalog.Topics[command.Name]
-	if previous == nil {
+	if previous == nil || previous.IsHidden() {
 		return nil, NewUnknownTopicError(command.Name)
 	}
 	topic, l := *previous, newLayout(catalog, view)

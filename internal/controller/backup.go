@@ -2,7 +2,6 @@ package controller
 
 import (
 	"encoding/json"
-	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -52,7 +51,9 @@ func (c *Catalog) BuildExportWithoutUsers() Export {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.Topics)) {
-		export.Topics = append(export.Topics, *c.Topics[name].omitGenerations())
+		if topic := c.Topics[name]; !topic.IsHidden() {
+			export.Topics = append(export.Topics, *topic.omitGenerations())
+		}
 	}
 	for _, setting := range c.DescribeSettings() {
 		if setting.IsOverride && setting.Name != MaintenanceSetting && setting.Name != RestartOwnerSetting {
@@ -128,6 +129,7 @@ type RestoreStep struct {
 	Users    []User         `json:"users,omitempty"` // an existing user, who may be running the restore, stays as it is
 	ACLs     []ACL          `json:"acls,omitempty"`
 	Finish   *FinishRestore `json:"finish,omitempty"`
+	Topic    *RestoreTopic  `json:"topic,omitempty"`
 
 	RevokedOwners []uint64 `json:"revoked_owners,omitempty"`
 }
@@ -151,6 +153,8 @@ func planRestoreStep(catalog *Catalog, view View, step *RestoreStep) ([]batch.Re
 	switch {
 	case step.BackupID == "":
 		return nil, newError(CodeInvalid, "backup_id is empty")
+	case step.Topic != nil:
+		return planRestoreTopic(catalog, view, step.BackupID, step.Topic)
 	case state.BackupID == step.BackupID && step.Begin != nil:
 		return nil, checkRepeatedBegin(catalog, step.Begin)
 	case state.BackupID == step.BackupID && step.Finish != nil && state.IsFinished:
@@ -189,22 +193,10 @@ func planRestoreStep(catalog *Catalog, view View, step *RestoreStep) ([]batch.Re
 
 // checkRepeatedBegin refuses an option that a restored topic does not meet, because a repetition changes no topic.
 func checkRepeatedBegin(catalog *Catalog, command *BeginRestore) *Error {
-	newConflict := func(topic *Topic, difference string) *Error {
-		return newError(CodeConflict, "topic %q %s, and a repeated restore changes no topic; "+
-			"give the options of the first run or none, and then alter the topics", topic.Name, difference)
-	}
 	for _, saved := range command.Topics {
-		topic := catalog.GetTopicByID(saved.ID)
-		if topic == nil {
-			continue
-		}
-		isDefault := command.ReplicaCount == -1 && topic.hasDefaultReplicaCount()
-		if command.ReplicaCount != 0 && !isDefault && roundReplicaCount(command.ReplicaCount) != topic.ReplicaCount {
-			return newConflict(topic, fmt.Sprintf("has replica count %d, not %d", topic.ReplicaCount, command.ReplicaCount))
-		}
-		for _, name := range slices.Sorted(maps.Keys(command.SetConfig)) {
-			if value, isSet := topic.Overrides[name]; topic.Name != OffsetsTopic && (!isSet || value != command.SetConfig[name]) {
-				return newConflict(topic, fmt.Sprintf("does not have the setting %.80s=%.80q", name, command.SetConfig[name]))
+		if topic := catalog.GetTopicByID(saved.ID); topic != nil {
+			if err := checkRepeatedOptions(topic, command); err != nil {
+				return err
 			}
 		}
 	}
@@ -217,7 +209,7 @@ func planBeginRestore(catalog *Catalog, view View, backupID string, command *Beg
 		return nil, newError(CodeConflict, "the cluster was started from backup %s, not %.64s; restore into a new cluster",
 			catalog.Restore.BackupID, backupID)
 	case catalog.NextGroup > ids.MetadataGroup+1 || view.Generation > 0:
-		return nil, newError(CodeConflict, "the cluster has or had topics; restore into a new cluster, before any client connects")
+		return nil, newError(CodeConflict, "the cluster has or had topics; restore into a new cluster, before any client connects, or restore one topic with --topic")
 	}
 	if err := checkMissingFeatures(command.SetConfig, nil); err != nil {
 		return nil, err
@@ -256,7 +248,8 @@ func planBeginRestore(catalog *Catalog, view View, backupID string, command *Beg
 	return append(records, newRecord(kindNextGroup, "", encodeJSON(command.NextGroup))), nil
 }
 
-func (l *layout) placeRestoredTopic(view View, saved Topic, groups []*placedGroup, command *BeginRestore) (*Topic, *Error) {
+// describeCreation returns the command that would create saved with the options of command.
+func (command *BeginRestore) describeCreation(saved Topic) *CreateTopic {
 	creation := &CreateTopic{Name: saved.Name, ReplicaCount: saved.ReplicaCount, Config: map[string]string{}}
 	maps.Copy(creation.Config, saved.Overrides)
 	if creation.IsInternal = saved.Name == OffsetsTopic; !creation.IsInternal {
@@ -272,7 +265,11 @@ func (l *layout) placeRestoredTopic(view View, saved Topic, groups []*placedGrou
 	} else if saved.hasDefaultReplicaCount() {
 		creation.ReplicaCount = -1
 	}
-	topic, err := l.newTopic(view, creation)
+	return creation
+}
+
+func (l *layout) placeRestoredTopic(view View, saved Topic, groups []*placedGroup, command *BeginRestore) (*Topic, *Error) {
+	topic, err := l.newTopic(view, command.describeCreation(saved))
 	if err != nil {
 		return nil, err
 	}

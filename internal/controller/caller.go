@@ -27,6 +27,8 @@ func (c *Command) getRequiredRight() (_ Right, topic string) {
 		return Create, c.GetTopicName()
 	case c.DeleteTopic != nil:
 		return Delete, c.GetTopicName()
+	case c.UndeleteTopic != nil || c.PurgeTopic != nil:
+		return Admin, c.GetTopicName()
 	case alter != nil && (alter.GroupCount != 0 || alter.ReplicaCount != 0 || alter.ClearsAssignments):
 		return Alter, c.GetTopicName()
 	case alter != nil:

@@ -68,6 +68,9 @@ type TopicConfig struct {
 	UsesLogAppendTime          bool           `json:"uses_log_append_time,omitzero"`
 	TimestampBefore            TimestampLimit `json:"timestamp_before,omitzero"`
 	TimestampAfter             TimestampLimit `json:"timestamp_after,omitzero"`
+
+	// IsSealed makes the groups of a hidden topic refuse clients. It is no setting, but reaches their logs like one.
+	IsSealed bool `json:"is_sealed,omitzero"`
 }
 
 // Topic is a named list of groups, indexed by Kafka partition.
@@ -84,6 +87,10 @@ type Topic struct {
 	PreviousGroupCounts []int `json:"previous_group_counts,omitempty"`
 	// Assignments holds, by partition, the nodes that an operator has chosen; see Catalog.GetAssignment.
 	Assignments map[int32][]ids.Node `json:"assignments,omitempty"`
+	// Deletion is set while the topic can be undeleted.
+	Deletion *TopicDeletion `json:"deletion,omitempty"`
+	// Restore is set if the topic was restored into a running cluster.
+	Restore *TopicRestore `json:"restore,omitempty"`
 	// Generations holds raft.GetGeneration of the groups that were recovered at version.Cluster4. It is only read.
 	Generations map[ids.Group]uint64 `json:"generations,omitempty"`
 }
@@ -107,6 +114,8 @@ type Group struct {
 	Offloads []Offload `json:"-"`
 	// Recovery is zero unless the group was recovered at version.Cluster5 or later.
 	Recovery Recovery `json:"-"`
+	// IsRestored is set for the first groups of a topic with a Topic.Restore.
+	IsRestored bool `json:"-"`
 }
 
 // Offload is a replica that moved for its bytes. It still counts as a replica of Origin, so that balancing by count
@@ -122,6 +131,7 @@ type Settings struct {
 	NamedProducerExpiry     time.Duration // 0 means never
 	ForgetsProducers        bool          // a Kafka producer whose state may have been dropped can still write
 	AdminCertificateCutoff  time.Time     // admin certificates with an earlier NotBefore are revoked
+	DeletedTopicRetention   time.Duration // 0 purges a deleted topic at once
 	DeadNodeTimeout         time.Duration
 	MaxMovesPerNode         int
 	CreatesTopics           bool // a Kafka Metadata request may create the topics that it names
@@ -166,12 +176,12 @@ type groupRange struct {
 	End   ids.Group `json:"end"`
 }
 
-// IsDeleted reports whether the group's topic was deleted, so that its replicas can be.
+// IsDeleted reports whether the group's topic was deleted and purged, so that its replicas can be.
 func (c *Catalog) IsDeleted(id ids.Group) bool {
 	return id != ids.MetadataGroup && id < c.NextGroup && c.Groups[id] == nil && !c.isSkipped(id)
 }
 
-// GetTopicByID returns nil if no topic has id.
+// GetTopicByID returns nil if no topic has id, or only a hidden one.
 func (c *Catalog) GetTopicByID(id [16]byte) *Topic { return c.topicsByID[id] }
 
 // GetNodeIDs returns the IDs of all nodes, decommissioned ones included, in ascending order.

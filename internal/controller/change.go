@@ -11,14 +11,16 @@ import (
 // Change says which of the catalog's large parts some records may have changed, so that readers can skip the others.
 type Change struct {
 	AffectsNodes      bool
-	AffectsDeletions  bool // the result of Catalog.IsDeleted
+	AffectsDeletions  bool // the result of Catalog.IsDeleted or Catalog.IsHiddenGroup
 	AffectsPlacements bool // the result of Catalog.ListNodeGroups
 }
 
 // AddRecords extends the change.
 func (c *Change) AddRecords(records []batch.Record) {
 	for _, record := range records {
-		switch kind, _, _ := bytes.Cut(record.Key, []byte("/")); string(kind) {
+		switch kind, name, _ := bytes.Cut(record.Key, []byte("/")); string(kind) {
+		case kindTopic:
+			c.AffectsDeletions = c.AffectsDeletions || IsHiddenName(string(name))
 		case kindNode:
 			c.AffectsNodes = true
 		case kindGroup:

@@ -61,6 +61,9 @@ type Command struct {
 	DeleteTopic  *DeleteTopic `json:"delete_topic,omitempty"`
 	Reassign     *Reassign    `json:"reassign,omitempty"`
 
+	UndeleteTopic *DeletedTopic `json:"undelete_topic,omitempty"`
+	PurgeTopic    *DeletedTopic `json:"purge_topic,omitempty"`
+
 	AdoptTopic      *AdoptTopic      `json:"adopt_topic,omitempty"`
 	DeleteForgotten *DeleteForgotten `json:"delete_forgotten,omitempty"`
 	RecordRecovery  *RecordRecovery  `json:"record_recovery,omitempty"`
@@ -109,6 +112,11 @@ func (c *Command) MayRevokeCertificates() bool {
 	return c.RevokeAll != nil || c.AlterSettings != nil && c.AlterSettings.hasSetting(AdminCertificateCutoffSetting)
 }
 
+// PublishesTopic reports whether the command gives a hidden topic to the clients.
+func (c *Command) PublishesTopic() bool {
+	return c.UndeleteTopic != nil || c.Restore != nil && c.Restore.Topic != nil && c.Restore.Topic.IsFinish
+}
+
 // SetsGroupCount reports whether the command may add groups to a topic.
 func (c *Command) SetsGroupCount() bool {
 	return !c.ValidateOnly && c.AlterTopic != nil && c.AlterTopic.GroupCount != 0
@@ -147,6 +155,8 @@ type DeleteTopic struct {
 	Name string `json:"name"`
 	// ID, unless zero, protects a topic that was created again under the same name.
 	ID [16]byte `json:"id,omitzero"`
+	// IsUndoable keeps the topic hidden for Settings.DeletedTopicRetention. It has no effect before version.Cluster5.
+	IsUndoable bool `json:"is_undoable,omitempty"`
 }
 
 // SetNodeState drains, undrains or decommissions nodes, or cancels their decommissioning.

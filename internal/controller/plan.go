@@ -26,6 +26,10 @@ func planCommand(catalog *Catalog, view View, command Command) ([]batch.Record, 
 		return planAlterTopic(catalog, view, command.AlterTopic)
 	case command.DeleteTopic != nil:
 		return planDeleteTopic(catalog, view, *command.DeleteTopic)
+	case command.UndeleteTopic != nil:
+		return planUndeleteTopic(catalog, command.UndeleteTopic)
+	case command.PurgeTopic != nil:
+		return planPurgeTopic(catalog, command.PurgeTopic)
 	case command.Reassign != nil:
 		return planReassign(catalog, view, command.Reassign)
 	case command.AdoptTopic != nil:

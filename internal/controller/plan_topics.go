@@ -84,7 +84,7 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 		return nil, err
 	}
 	previous := catalog.Topics[command.Name]
-	if previous == nil {
+	if previous == nil || previous.IsHidden() {
 		return nil, NewUnknownTopicError(command.Name)
 	}
 	topic, err := applyTopicSettings(previous, command)
@@ -161,7 +161,7 @@ func (l *layout) planDefaultReplicaCount() []batch.Record {
 func planDeleteTopic(catalog *Catalog, view View, command DeleteTopic) ([]batch.Record, *Error) {
 	name := command.Name
 	topic := catalog.Topics[name]
-	if topic == nil {
+	if topic == nil || topic.IsHidden() {
 		return nil, NewUnknownTopicError(name)
 	}
 	if command.ID != [16]byte{} && command.ID != topic.ID {
@@ -170,14 +170,12 @@ func planDeleteTopic(catalog *Catalog, view View, command DeleteTopic) ([]batch.
 	if IsInternalTopic(name) {
 		return nil, newError(CodeInvalidTopic, "topic %q is internal and cannot be deleted", name)
 	}
-	records := []batch.Record{newReservationRecord(catalog, NewDeletion(catalog, view, name)), newRecord(kindTopic, name, nil)}
-	for _, group := range topic.Groups {
-		records = append(records, newRecord(kindVoters, formatGroupID(group), nil), newRecord(kindGroup, formatGroupID(group), nil))
-		if catalog.Groups[group].Recovery != (Recovery{}) {
-			records = append(records, newRecord(kindRecovery, formatGroupID(group), nil))
-		}
+	reservation := newReservationRecord(catalog, command.BuildDeletion(catalog, view))
+	if millis := catalog.getUndeleteMillis(&command); millis > 0 {
+		deletion := TopicDeletion{DeletedMillis: view.TimeMillis, PurgeMillis: view.TimeMillis + millis}
+		return []batch.Record{reservation, newRecord(kindTopic, name, nil), newDeletedTopicRecord(topic, deletion)}, nil
 	}
-	return records, nil
+	return append([]batch.Record{reservation}, planTopicRemoval(catalog, topic)...), nil
 }
 
 // changeConfig sets Overrides and Config, and checks them against ReplicaCount, which it rounds up.
@@ -221,7 +219,7 @@ func (l *layout) checkCapacity(topic *Topic, groupCount int) *Error {
 	}
 	totalGroups, totalReplicas := groupCount, groupCount*topic.ReplicaCount
 	for _, other := range l.catalog.Topics {
-		if other.Name != topic.Name {
+		if other.Name != topic.Name && other.Deletion == nil { // see planPurges
 			totalGroups += len(other.Groups)
 			totalReplicas += len(other.Groups) * other.ReplicaCount
 		}
@@ -248,7 +246,7 @@ func (l *layout) addGroups(topic *Topic, groupCount int, assignments [][]ids.Nod
 	firstID := skipped.End
 	for i := range groups {
 		id := firstID + ids.Group(i)
-		groups[i] = &placedGroup{Group: &Group{ID: id, Topic: topic.Name, Partition: int32(len(topic.Groups))}}
+		groups[i] = &placedGroup{Group: &Group{ID: id, Topic: topic.Name, Partition: int32(len(topic.Groups)), IsRestored: topic.IsRestoring()}}
 		topic.Groups = append(topic.Groups, id)
 	}
 	if assignments != nil {

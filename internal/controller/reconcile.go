@@ -17,6 +17,9 @@ const imbalanceDivisor = 32
 // It keeps no state: a move is in progress exactly while a group's membership differs from its placement.
 func Reconcile(catalog *Catalog, view View) []batch.Record {
 	l := newLayout(catalog, view)
+	if purges := l.planPurges(view); len(purges) > 0 {
+		return purges
+	}
 	records := append(catalog.planClusterVersion(view.ClusterVersion), l.planDefaultReplicaCount()...)
 	for _, group := range l.planMoves() {
 		records = append(records, newVotersRecord(group.ID, getServerIDs(group.servers), group.listOffloads()...))

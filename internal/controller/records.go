@@ -59,6 +59,9 @@ func newACLRecord(acl ACL, value []byte) batch.Record {
 	return newRecord(kindACL, string(encodeJSON(acl)), value)
 }
 
+// tagIsRestored is a tagged field of a group record, from version.Cluster5.
+const tagIsRestored = 1
+
 func newGroupRecord(group *Group) batch.Record {
 	var writer wire.Writer
 	writer.PutString(group.Topic)
@@ -67,6 +70,9 @@ func newGroupRecord(group *Group) batch.Record {
 	for _, initialVoter := range group.InitialVoters {
 		writer.PutUint(uint64(initialVoter.Node))
 		writer.PutUint(uint64(initialVoter.Incarnation))
+	}
+	if group.IsRestored {
+		writer.PutField(tagIsRestored, func(field *wire.Writer) { field.PutUint(1) })
 	}
 	return newRecord(kindGroup, formatGroupID(group.ID), writer.Buffer)
 }
@@ -78,6 +84,12 @@ func decodeGroup(id ids.Group, value []byte) (*Group, error) {
 		initialVoter := InitialVoter{Node: ids.Node(reader.GetUint()), Incarnation: ids.Incarnation(reader.GetUint())}
 		group.InitialVoters = append(group.InitialVoters, initialVoter)
 		group.Voters = append(group.Voters, initialVoter.Node)
+	}
+	for tag, field := range reader.GetFields() {
+		if tag != tagIsRestored {
+			reader.Fail()
+		}
+		group.IsRestored = field.GetUint() != 0
 	}
 	return group, reader.Err
 }

@@ -29,6 +29,10 @@ type Deletion struct {
 	Incarnations map[ids.Node]ids.Incarnation `json:"incarnations,omitempty"`
 	// Term is the highest that any of the topic's groups is known to have reached.
 	Term uint64 `json:"term,omitempty"`
+	// IsUndoable means that the groups stay until their purge, and are sealed instead of losing their voters.
+	IsUndoable bool `json:"is_undoable,omitempty"`
+	// Offset tells two undoable deletions of one topic apart. It is where the catalog ended before this one.
+	Offset int64 `json:"offset,omitempty"`
 }
 
 // NewDeletion records what catalog is about to forget of an existing topic.
@@ -65,6 +69,15 @@ func NewDeletion(catalog *Catalog, view View, name string) Deletion {
 		Name: name, Group: groups[0], VoterSets: slices.CompactFunc(sets, slices.Equal),
 		TopicID: catalog.Topics[name].ID, Incarnations: getVoterIncarnations(catalog, view, topicGroups), Term: term,
 	}
+}
+
+// BuildDeletion is NewDeletion for the command, which may keep the groups.
+func (d *DeleteTopic) BuildDeletion(catalog *Catalog, view View) Deletion {
+	deletion := NewDeletion(catalog, view, d.Name)
+	if catalog.getUndeleteMillis(d) > 0 {
+		deletion.IsUndoable, deletion.Offset = true, view.Offset
+	}
+	return deletion
 }
 
 func listVoterSides(view GroupView) [][]ids.Node {
@@ -150,7 +163,7 @@ func newReservationRecord(catalog *Catalog, deletion Deletion) batch.Record {
 
 // PlanNameRelease frees the name of a deletion that has been confirmed, but not that of a later deletion.
 func PlanNameRelease(catalog *Catalog, confirmed Deletion, now time.Time) []batch.Record {
-	if !slices.ContainsFunc(catalog.ListDeletions(), func(d Deletion) bool { return d.Group == confirmed.Group }) {
+	if !slices.ContainsFunc(catalog.ListDeletions(), func(d Deletion) bool { return d.Group == confirmed.Group && d.Offset == confirmed.Offset }) {
 		return nil
 	}
 	overrides := maps.Clone(catalog.SettingOverrides)

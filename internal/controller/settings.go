@@ -82,6 +82,13 @@ var clusterOptions = []option[Settings]{
 		},
 	},
 	{
+		"deleted.topic.retention", TypeDuration, "24h",
+		"Time for which a topic that is deleted from now on can be undeleted; 0 removes its records at once.",
+		func(s *Settings, value string) error {
+			return parseDuration(&s.DeletedTopicRetention, value, time.Second, true)
+		},
+	},
+	{
 		"dead.node.timeout", TypeDuration, "2h",
 		"Downtime after which a node's replicas are rebuilt on other nodes.",
 		func(s *Settings, value string) error {

@@ -189,6 +189,12 @@ func (c *Command) GetTopicName() string {
 		return c.AlterTopic.Name
 	case c.DeleteTopic != nil:
 		return c.DeleteTopic.Name
+	case c.UndeleteTopic != nil:
+		return c.UndeleteTopic.Name
+	case c.PurgeTopic != nil:
+		return c.PurgeTopic.Name
+	case c.Restore != nil && c.Restore.Topic != nil:
+		return c.Restore.Topic.Name
 	case c.Reassign != nil:
 		return c.Reassign.Name
 	case c.AdoptTopic != nil:
@@ -202,7 +208,7 @@ func (c *Command) GetTopicName() string {
 func (c *Catalog) mayDeleteRecords(command *Command) bool {
 	topic := c.Topics[command.GetTopicName()]
 	if topic == nil || command.AlterTopic == nil {
-		return command.DeleteForgotten != nil || command.DeleteTopic != nil && topic != nil
+		return command.DeleteForgotten != nil || command.PurgeTopic != nil || command.DeleteTopic != nil && topic != nil
 	}
 	altered, err := applyTopicSettings(topic, command.AlterTopic)
 	if err != nil {

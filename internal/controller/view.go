@@ -29,8 +29,10 @@ type View struct {
 	NewRandom   func() uint64
 	// TimeMillis is the upper median of the nodes' clocks.
 	TimeMillis int64
-	Term       uint64 // of the metadata group
-	Offset     int64  // where the catalog ends
+	// EarliestTimeMillis is a time that one fast clock cannot advance.
+	EarliestTimeMillis int64
+	Term               uint64 // of the metadata group
+	Offset             int64  // where the catalog ends
 	// Generation grows with each recovery of the metadata group.
 	Generation uint64
 	// ClusterVersion is the one in the metadata leader's identity file.

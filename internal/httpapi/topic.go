@@ -59,6 +59,9 @@ func (s *Server) findTopic(ctx context.Context, name string, principal *auth.Pri
 }
 
 func (s *Server) findCatalogTopic(name string) (*controller.Topic, *apiError) {
+	if controller.IsHiddenName(name) {
+		return nil, newError(errUnknownTopic, "topic %s does not exist", quoteInput(name))
+	}
 	if topic := s.node.GetCatalog().Topics[name]; topic != nil {
 		return topic, nil
 	}

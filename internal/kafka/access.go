@@ -109,7 +109,9 @@ func (c *connection) findVisibleTopic(name string) (*controller.Topic, error) {
 }
 
 func (s *Server) getTopic(name string) (*controller.Topic, error) {
-	if topic := s.node.GetCatalog().Topics[name]; topic != nil {
+	if topic := s.node.GetCatalog().Topics[name]; controller.IsHiddenName(name) {
+		return nil, errUnknownTopic
+	} else if topic != nil {
 		return topic, nil
 	}
 	// The catalog is read again because it may have become current since the first lookup.

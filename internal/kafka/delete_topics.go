@@ -52,7 +52,7 @@ func (c *call) deleteTopic(result *kmsg.DeleteTopicsResponseTopic) error {
 		return err
 	}
 	result.Topic = name
-	return c.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: *name, ID: result.TopicID}})
+	return c.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: *name, ID: result.TopicID, IsUndoable: true}})
 }
 
 // resolveDeletedName also finds a topic whose deletion is not confirmed, which may still acknowledge appends.

@@ -70,7 +70,9 @@ func listAllPartitions(catalog *controller.Catalog) (topics []kmsg.ElectLeadersR
 		for partition := range catalog.Topics[name].Groups {
 			topic.Partitions = append(topic.Partitions, int32(partition))
 		}
-		topics = append(topics, topic)
+		if !catalog.Topics[name].IsHidden() {
+			topics = append(topics, topic)
+		}
 	}
 	return topics
 }

@@ -229,7 +229,7 @@ func (c *call) selectMetadataTopics(t *topology, request *kmsg.MetadataRequest, 
 				result.err = c.checkDescribeRight(topic.Name)
 			}
 		} else if result.err = c.checkDescribeRight(*requested.Topic); result.err == nil {
-			if topic = t.catalog.Topics[*requested.Topic]; topic == nil {
+			if topic = t.catalog.Topics[*requested.Topic]; topic == nil || topic.IsHidden() {
 				result.err = errUnknownTopic
 				if invalid := controller.ValidateTopicName(*requested.Topic); invalid != nil {
 					result.err = refuse(kerr.InvalidTopicException, invalid.Message)

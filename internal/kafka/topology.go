@@ -61,7 +61,9 @@ func (s *Server) getTopology() *topology {
 	} else {
 		t.topicsByID = make(map[[16]byte]*controller.Topic, len(t.catalog.Topics))
 		for _, topic := range t.catalog.Topics {
-			t.topicsByID[topic.ID] = topic
+			if !topic.IsHidden() {
+				t.topicsByID[topic.ID] = topic
+			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.catalog.Nodes)) {

@@ -41,6 +41,10 @@ func DecodeSnapshot(
 	// restored consumers have had delete.retention.ms.
 	s.PurgePoint, s.HasPurgeWaitStarted = 0, false
 	s.LogStart = max(s.LogStart, min(minLogStart, s.NextOffset))
+	// The open transactions abort. A running cluster's coordinator could report one as committed, of which the backup has only a part.
+	for index := range s.open.list {
+		s.open.list[index].ID, s.open.list[index].Serial = "", 0
+	}
 	// A restore gives up no range, although it starts a generation as a recovery does.
 	if max(clusterVersion, s.GetClusterVersion()) >= version.Cluster4 {
 		s.unlistedLossEnd = new(s.getUnlistedLossEnd())

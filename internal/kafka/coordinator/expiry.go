@@ -58,7 +58,7 @@ func (g *group) expireOffsets(emptyRetention time.Duration) {
 	var obsolete []topicPartition
 	for key, offset := range g.offsets {
 		lastUse, retention = max(lastUse, offset.commitMillis), offsetRetention
-		if offset.isOrphaned(catalog) {
+		if catalog.IsDeleted(offset.logGroup) { // an undeletion needs the offsets of a hidden topic
 			obsolete = append(obsolete, key)
 		}
 	}

@@ -28,9 +28,9 @@ type committedOffset struct {
 }
 
 // isOrphaned reports that the offset's topic was deleted, even if another now has its name. A catalog that
-// is behind never reports a live topic as deleted.
+// is behind reports a live topic as deleted only until its undeletion has succeeded.
 func (o committedOffset) isOrphaned(catalog *controller.Catalog) bool {
-	return catalog.IsDeleted(o.logGroup)
+	return catalog.IsDeleted(o.logGroup) || catalog.IsHiddenGroup(o.logGroup)
 }
 
 func countOffsetBytes(key topicPartition, offset committedOffset) int {

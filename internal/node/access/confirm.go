@@ -63,6 +63,15 @@ func (v *Verifier) ResolveAllConfirmations() {
 func (v *Verifier) ConfirmAccess(
 	id ids.Group, consistency Consistency, clientTerm int64, done func(*group.Group, error),
 ) {
+	if g := v.Groups.FindGroup(id); g != nil && g.IsSealed() {
+		done(nil, nodeerr.ErrUnknownGroup)
+	} else {
+		v.confirmReplica(id, consistency, clientTerm, done)
+	}
+}
+
+// confirmReplica is ConfirmAccess, also for a sealed group.
+func (v *Verifier) confirmReplica(id ids.Group, consistency Consistency, clientTerm int64, done func(*group.Group, error)) {
 	g := v.Groups.FindGroup(id)
 	switch {
 	case g == nil:
@@ -216,7 +225,7 @@ func (v *Verifier) ConfirmLedGroups(payload []byte, condition func(*group.Group)
 		reply(nil)
 	}
 	for index := range flags {
-		v.ConfirmLeader(ids.Group(request.GetUint()), func(g *group.Group, err error) {
+		v.confirmReplica(ids.Group(request.GetUint()), Linearizable, NoTerm, func(g *group.Group, err error) {
 			if err == nil && condition(g) {
 				flags[index] = 1
 			}

@@ -204,7 +204,7 @@ const (
 // validateLeader takes the delay since the arrival of request.
 func (s *Service) validateLeader(g *group.Group, request *Request, delay time.Duration) leaderValidation {
 	switch {
-	case g.IsClosed:
+	case g.IsClosed || g.IsSealed():
 	case !g.CanPropose():
 		if s.isElectionExpected(g) && delay < min(electionDelay, request.Timeout) {
 			return leaderPending

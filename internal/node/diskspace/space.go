@@ -27,6 +27,9 @@ func (m *Monitor) isBelow(freeBytes int64) bool {
 
 func (m *Monitor) IsFull() bool { return m.isBelow(m.GetReserveBytes()) }
 
+// IsLow reports whether the disk is full, or within one more reserve of that.
+func (m *Monitor) IsLow() bool { return m.isBelow(2 * m.GetReserveBytes()) }
+
 func (m *Monitor) PollDisk() {
 	m.isWALOutOfSpace = vfs.IsOutOfSpace(m.WAL.GetWriteError())
 	if m.storeError != nil && m.Now()-m.storeErrTime > storeErrorMemory {

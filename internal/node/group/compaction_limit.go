@@ -82,7 +82,7 @@ func (g *Group) ProposeCompactionLimit(point int64) {
 
 // addRestoredLimit completes the empty settings that the restore of an earlier release has left.
 func (g *Group) addRestoredLimit(stored replica.Settings) replica.Settings {
-	if stored.Data == "" && g.Config != nil && g.table.Metadata.GetCatalog().Restore.HasGroup(g.ID) {
+	if stored.Data == "" && g.Config != nil && g.table.Metadata.GetCatalog().IsRestoredGroup(g.ID) {
 		stored.Data = EncodeRestoredSettings(g.GetState(), g.Config.Compact)
 	}
 	return stored

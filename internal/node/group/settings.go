@@ -102,6 +102,14 @@ func (g *Group) ReloadDeletionSettings() DeletionSettings {
 	return g.settings.DeletionSettings
 }
 
+// IsSealed reports whether the group's topic is hidden, by the newer of the catalog and the log. It then serves no client.
+func (g *Group) IsSealed() bool {
+	if g.RefreshSettings(); g.Config == nil {
+		return g.settings.stored.Config.IsSealed
+	}
+	return g.Config.IsSealed
+}
+
 // HasLostSetting reports whether a value that a recovery of the metadata group has discarded overrides the setting.
 func (g *Group) HasLostSetting(name string) bool { return slices.Contains(g.settings.lostNames, name) }
 

@@ -188,7 +188,7 @@ type groupBootstrap struct {
 // RemindInitialVoters reaches a voter that is cut off from the metadata leader. It would otherwise not create its
 // replica, whose vote the group may need.
 func (s *Service) RemindInitialVoters(g *group.Group) {
-	if s.GetCatalog().Restore.HasGroup(g.ID) {
+	if s.GetCatalog().IsRestoredGroup(g.ID) {
 		return
 	}
 	if g.ID == ids.MetadataGroup || g.Placement == nil || !s.IsDue(bootstrapReminderInterval, uint64(g.ID)) ||

@@ -263,6 +263,6 @@ func (s *Service) serveLeaderConfirmations(payload []byte, reply func([]byte)) {
 		counts[id] = replica.Version{Generation: generation, Number: request.GetInt()}
 	}
 	s.Access.ConfirmLedGroups(payload, func(g *group.Group) bool {
-		return !counts[g.ID].IsBefore(g.GetState().GroupCount)
+		return !g.IsSealed() && !counts[g.ID].IsBefore(g.GetState().GroupCount)
 	}, reply)
 }

@@ -134,6 +134,7 @@ func (s *Service) buildView(term uint64) controller.View {
 		GetDowntime: func(id ids.Node) time.Duration { return downtimes[id] }, GetGroup: s.Routes.GetGroupView,
 		NewRandom:          rand.New(rand.NewPCG(s.Random.Uint64(), s.Random.Uint64())).Uint64,
 		TimeMillis:         s.Peers.GetTimeBounds().Latest.UnixMilli(),
+		EarliestTimeMillis: s.Peers.GetTimeBounds().Earliest.UnixMilli(),
 		Term:               term,
 		ClusterVersion:     s.Directory.GetClusterVersion(),
 		Incarnations:       incarnations,

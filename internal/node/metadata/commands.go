@@ -126,13 +126,15 @@ func (s *Service) runCommand(payload []byte, reachability map[ids.Node]bool, rep
 		}
 		// A command without an effect may repeat one that is not in effect everywhere.
 		changesAccess, revokesAccess, revokesCertificates = command.MayChangeAccess(), catalog.MayRevokeAccess(&command.Command), command.MayRevokeCertificates()
+		// A coordinator that still saw the topic as deleted would report no committed offsets.
+		changesAccess = changesAccess || command.PublishesTopic()
 		switch deleted := command.DeleteTopic; {
 		case deleted == nil || command.ValidateOnly:
 		case len(records) > 0:
 			if refusal := catalog.CheckDeletionReachesGroups(view, deleted.Name, reachability); refusal != nil {
 				return nil, refusal
 			}
-			deletion = new(controller.NewDeletion(catalog, view, deleted.Name))
+			deletion = new(deleted.BuildDeletion(catalog, view))
 		case catalog.FindDeletion(deleted.Name) != nil:
 			// "Not found" would tell the caller that the topic takes no more appends.
 			deletion, refusal = catalog.FindDeletion(deleted.Name), nil
@@ -293,6 +295,9 @@ func (s *Service) TickCatalog() {
 func (s *Service) TickCommands() {
 	if s.IsDue(100*time.Millisecond, 0) {
 		s.registerSelf()
+	}
+	if s.IsDue(purgeInterval, 0) {
+		s.purgeIfDiskIsLow()
 	}
 	g := s.Groups.FindGroup(ids.MetadataGroup)
 	if g == nil || !g.IsEstablishedLeader() {

@@ -126,6 +126,7 @@ type Reads interface {
 // Disk is implemented by diskspace.Monitor.
 type Disk interface {
 	GetTotalBytes() int64
+	IsLow() bool
 }
 
 // Loads is implemented by grouploads.Collector.

@@ -42,6 +42,7 @@ type Service struct {
 	isCatalogFromPeer    bool
 	// deletedVoterTopics maps the Deletion.Group of each unconfirmed deletion for which this process has removed all
 	// of its node's voters to their highest term.
+	isPurging          bool
 	deletedVoterTopics map[ids.Group]uint64
 }
 

@@ -15,6 +15,9 @@ import (
 
 const methodConfirmDeletion = "node.confirm-deletion"
 
+// tagIsSealed is a tagged field of a request to methodConfirmDeletion, after its group ID; see topicDeletion.isSealed.
+const tagIsSealed = 1
+
 // A reply to methodConfirmDeletion is one of these, the incarnation or 0, and the highest term of the removed voters.
 const (
 	replyVotersDeleted = 1
@@ -29,6 +32,8 @@ type topicDeletion struct {
 	service *Service
 	replies map[ids.Node]byte
 	isAsked map[ids.Node]bool // a call is open
+	// isSealed means that every group refuses clients, so a node need only know of the deletion.
+	isSealed bool
 }
 
 // probeNodes calls every node, because heartbeats do not show a partition that has just begun.
@@ -59,13 +64,13 @@ func (s *Service) probeNode(id ids.Node, deadline time.Duration, done func(rpc.R
 	})
 }
 
-// completeDeletion requires that deletion has committed. It waits until no group has a majority left, and frees the
-// name.
+// completeDeletion requires that deletion has committed. It waits until each group is sealed or has no majority
+// left, and frees the name.
 func (s *Service) completeDeletion(
 	deletion controller.Deletion, timeout time.Duration, done func(unconfirmed unconfirmedError, offset int64),
 ) {
 	d := &topicDeletion{Deletion: deletion, service: s, replies: map[ids.Node]byte{}, isAsked: map[ids.Node]bool{}}
-	d.awaitRemoval(s.Now()+timeout, func(unconfirmed unconfirmedError) {
+	d.awaitConfirmation(s.Now()+timeout, func(unconfirmed unconfirmedError) {
 		if unconfirmed != "" {
 			done(unconfirmed, 0)
 			return
@@ -127,6 +132,16 @@ func (d *topicDeletion) listAwaitedNodes() (awaited []ids.Node) {
 	return slices.Compact(awaited)
 }
 
+func (d *topicDeletion) awaitConfirmation(deadline time.Duration, done func(unconfirmedError)) {
+	d.sealGroups(deadline, func(unconfirmed unconfirmedError) {
+		if unconfirmed != "" {
+			done(unconfirmed)
+		} else {
+			d.awaitRemoval(deadline, done)
+		}
+	})
+}
+
 // awaitRemoval passes done "" once no group has a majority left.
 func (d *topicDeletion) awaitRemoval(deadline time.Duration, done func(unconfirmedError)) {
 	awaited := d.listAwaitedNodes()
@@ -143,6 +158,9 @@ func (d *topicDeletion) awaitRemoval(deadline time.Duration, done func(unconfirm
 	}
 	var request wire.Writer
 	request.PutUint(uint64(d.Group))
+	if d.isSealed {
+		request.PutField(tagIsSealed, func(field *wire.Writer) { field.PutUint(1) })
+	}
 	for _, id := range awaited {
 		if !d.isAsked[id] {
 			d.isAsked[id] = true
@@ -166,11 +184,16 @@ func (d *topicDeletion) recordReply(id ids.Node, reply *wire.Reader) {
 	d.Term = max(d.Term, reply.GetUint()) // absent from release 0.4.0
 }
 
-// confirmDeletion replies if the group is deleted here, once its replica's tombstone is durable.
+// confirmDeletion replies if the group is deleted here, once its replica's tombstone is durable. Once the groups are
+// sealed, it suffices that the topic is hidden.
 func (s *Service) confirmDeletion(payload []byte, reply func([]byte)) {
 	r := wire.Reader{Buffer: payload}
 	id := ids.Group(r.GetUint())
-	if r.Err != nil || !s.GetCatalog().IsDeleted(id) {
+	isSealed := false
+	for tag, field := range r.GetFields() {
+		isSealed = isSealed || tag == tagIsSealed && field.GetUint() != 0
+	}
+	if catalog := s.GetCatalog(); r.Err != nil || !catalog.IsDeleted(id) && (!isSealed || !catalog.IsHiddenGroup(id)) {
 		reply(nil)
 		return
 	}

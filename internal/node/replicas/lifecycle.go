@@ -142,7 +142,7 @@ func (d *Driver) ReconcileGroups(catalog *controller.Catalog, localGroups []ids.
 		if slices.Contains(placement.Voters, d.Config.ID) {
 			d.placedCount++
 		}
-		if !catalog.Restore.HasGroup(id) {
+		if !catalog.IsRestoredGroup(id) {
 			d.BootstrapGroup(id, placement.InitialVoters)
 		}
 	}

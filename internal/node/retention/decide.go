@@ -61,7 +61,7 @@ func needsPassTo(g *group.Group, point int64) bool {
 // getRestoredTombstoneEnd returns the offset below which a restored group may hold tombstones that its source had purged.
 // They stay until its first purge, and must not count toward retention.bytes either.
 func (p *Planner) getRestoredTombstoneEnd(g *group.Group, config *controller.TopicConfig) int64 {
-	if state := g.GetState(); config.Compact && state.PurgePoint == 0 && p.Metadata.GetCatalog().Restore.HasGroup(g.ID) {
+	if state := g.GetState(); config.Compact && state.PurgePoint == 0 && p.Metadata.GetCatalog().IsRestoredGroup(g.ID) {
 		return state.PurgeCandidate
 	}
 	return 0
@@ -75,7 +75,7 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	// Compaction goes on too if only that can free the space to fill it.
 	mayCompact := config.Compact && (len(g.GetGaps()) == 0 || p.Disk.IsFull())
 	// A backup can be less compacted than its source. The restore ends once compaction has caught up.
-	isRestoring := config.Compact && p.Metadata.GetCatalog().Restore.IsRunning() && p.Metadata.GetCatalog().Restore.HasGroup(g.ID)
+	isRestoring := config.Compact && p.Metadata.GetCatalog().GetRestoringBackup(g.ID) != ""
 	isTooLarge := config.Delete && config.RetentionBytes >= 0 && coverage.RawBytes > config.RetentionBytes && !isRestoring
 	countedStart, allowedPoint := getCountedStart(g), g.GetAllowedCompactionPoint()
 	// The committed target stays until the leader has reached it, or its size might never be known.

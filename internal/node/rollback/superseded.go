@@ -100,7 +100,10 @@ func (d *Detector) ObserveMembership(id ids.Group, membership *raft.Membership) 
 func (d *Detector) ObserveCatalog(catalog *controller.Catalog, mayDelete bool) {
 	previous := d.observedCatalog
 	d.observedCatalog = catalog
-	if mayDelete && previous != nil && slices.ContainsFunc(previous.GetGroupIDs(), catalog.IsDeleted) {
+	isNewlyDeleted := func(id ids.Group) bool {
+		return catalog.IsDeleted(id) || catalog.IsHiddenGroup(id) && !previous.IsHiddenGroup(id)
+	}
+	if mayDelete && previous != nil && slices.ContainsFunc(previous.GetGroupIDs(), isNewlyDeleted) {
 		d.retireSuperseded()
 	}
 }

@@ -53,7 +53,7 @@ func (s *Service) RestoreReplica(id ids.Group, snapshot []byte, logStart int64, 
 func (s *Service) createReplica(id ids.Group, snapshot []byte, logStart int64) error {
 	catalog := s.Metadata.GetCatalog()
 	placement := catalog.Groups[id]
-	if s.IsStopped() || placement == nil || !catalog.Restore.HasGroup(id) || !s.WAL.CanSaveEntries() {
+	if s.IsStopped() || placement == nil || !catalog.IsRestoredGroup(id) || !s.WAL.CanSaveEntries() {
 		return nodeerr.ErrUnavailable
 	}
 	membership, self := s.Replicas.PlanInitialMembership(id, placement.InitialVoters)

@@ -1,0 +1,189 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/ids"
+	"pacelog/internal/version"
+)
+
+// A hidden topic is one that was deleted and can be undeleted, or one that is being restored. It stays in Catalog.Topics,
+// so its groups are replicated, repaired and cleaned up like any others. Its name is no valid topic name, and its
+// groups are sealed, so no client reaches it. journal/undelete.md has the alternatives.
+
+// hiddenNameSeparator follows the name that a hidden topic had, or will have.
+const hiddenNameSeparator = "~"
+
+const (
+	deletedNameInfix    = hiddenNameSeparator + "deleted-"
+	restoringNameSuffix = hiddenNameSeparator + "restoring"
+	// maxPurgedGroups ends one step of Reconcile, unless a single topic has more.
+	maxPurgedGroups = 10_000
+)
+
+// TopicDeletion dates a deleted topic, in Unix milliseconds.
+type TopicDeletion struct {
+	DeletedMillis int64 `json:"deleted_ms"`
+	PurgeMillis   int64 `json:"purge_ms"`
+}
+
+// DeletedTopic selects among the hidden topics that had Name, for an undeletion or a purge.
+type DeletedTopic struct {
+	Name string `json:"name"`
+	// ID, unless zero, selects one. Otherwise an undeletion takes the last that was deleted, and a purge takes all.
+	ID [16]byte `json:"id,omitzero"`
+}
+
+// IsHiddenName reports whether name has the form of a hidden topic's.
+func IsHiddenName(name string) bool {
+	_, suffix, hasSeparator := strings.Cut(name, hiddenNameSeparator)
+	return hasSeparator && (strings.HasPrefix(hiddenNameSeparator+suffix, deletedNameInfix) || hiddenNameSeparator+suffix == restoringNameSuffix)
+}
+
+// IsHidden reports whether the topic is deleted or being restored.
+func (t *Topic) IsHidden() bool { return t.Config.IsSealed }
+
+// GetPublicName returns the name under which clients know, knew or will know the topic.
+func (t *Topic) GetPublicName() string {
+	name, _, _ := strings.Cut(t.Name, hiddenNameSeparator)
+	return name
+}
+
+// IsHiddenGroup reports whether the group belongs to a hidden topic.
+func (c *Catalog) IsHiddenGroup(id ids.Group) bool {
+	group := c.Groups[id]
+	return group != nil && strings.Contains(group.Topic, hiddenNameSeparator)
+}
+
+// ListDeletedTopics returns the topics that can be undeleted, in the order of their deletions.
+func (c *Catalog) ListDeletedTopics() (topics []*Topic) {
+	for _, name := range slices.Sorted(maps.Keys(c.Topics)) {
+		if topic := c.Topics[name]; topic.Deletion != nil {
+			topics = append(topics, topic)
+		}
+	}
+	slices.SortFunc(topics, func(a, b *Topic) int {
+		return cmp.Or(cmp.Compare(a.Deletion.DeletedMillis, b.Deletion.DeletedMillis), cmp.Compare(a.Groups[0], b.Groups[0]))
+	})
+	return topics
+}
+
+// renameGroups makes the groups of an applied topic record follow its name. Their own records are never rewritten.
+func (c *Catalog) renameGroups(topic *Topic) {
+	isCopied := false
+	for _, id := range topic.Groups {
+		if group := c.Groups[id]; group != nil && group.Topic != topic.Name {
+			if !isCopied {
+				c.Groups, isCopied = maps.Clone(c.Groups), true
+			}
+			renamed := *group
+			renamed.Topic, c.Groups[id] = topic.Name, &renamed
+		}
+	}
+}
+
+// getUndeleteMillis returns for how long the topic stays after the command, which is 0 for an immediate purge. The
+// deletion of a topic erases its keys no later than a tombstone would.
+func (c *Catalog) getUndeleteMillis(command *DeleteTopic) int64 {
+	if !command.IsUndoable || c.ClusterVersion < version.Cluster5 {
+		return 0
+	}
+	millis, config := c.Settings.DeletedTopicRetention.Milliseconds(), &c.Topics[command.Name].Config
+	if config.Compact && config.MaxCompactionLagMillis != 0 {
+		return min(millis, config.MaxCompactionLagMillis)
+	}
+	return millis
+}
+
+func newDeletedTopicRecord(topic *Topic, deletion TopicDeletion) batch.Record {
+	hidden := *topic
+	hidden.Name, hidden.Config.IsSealed, hidden.Deletion = topic.Name+deletedNameInfix+formatGroupID(topic.Groups[0]), true, &deletion
+	return newTopicRecord(&hidden)
+}
+
+// planPublication gives a hidden topic its public name.
+func planPublication(catalog *Catalog, hidden *Topic) ([]batch.Record, *Error) {
+	topic := *hidden
+	topic.Name, topic.Config.IsSealed, topic.Deletion = hidden.GetPublicName(), false, nil
+	if catalog.Topics[topic.Name] != nil {
+		return nil, newError(CodeExists, "another topic %q has been created; delete it first, which can be undone too", topic.Name)
+	}
+	if err := catalog.CheckNameIsFree(topic.Name); err != nil {
+		return nil, err
+	}
+	return []batch.Record{newRecord(kindTopic, hidden.Name, nil), newTopicRecord(&topic)}, nil
+}
+
+func (c *Catalog) findDeletedTopics(selection *DeletedTopic) []*Topic {
+	return slices.DeleteFunc(c.ListDeletedTopics(), func(topic *Topic) bool {
+		return topic.GetPublicName() != selection.Name || selection.ID != [16]byte{} && selection.ID != topic.ID
+	})
+}
+
+func (d *DeletedTopic) newNotFoundError() *Error {
+	description := fmt.Sprintf("%.260q", d.Name)
+	if d.ID != [16]byte{} {
+		description += fmt.Sprintf(" with ID %x", d.ID)
+	}
+	return newError(CodeNotFound, "no deleted topic %s is kept; it was not deleted, or has been purged or undeleted", description)
+}
+
+func planUndeleteTopic(catalog *Catalog, selection *DeletedTopic) ([]batch.Record, *Error) {
+	topics := catalog.findDeletedTopics(selection)
+	if len(topics) == 0 {
+		return nil, selection.newNotFoundError()
+	}
+	return planPublication(catalog, topics[len(topics)-1])
+}
+
+// planPurgeTopic also abandons a restore of that name.
+func planPurgeTopic(catalog *Catalog, selection *DeletedTopic) (records []batch.Record, _ *Error) {
+	topics := catalog.findDeletedTopics(selection)
+	if restoring := catalog.Topics[selection.Name+restoringNameSuffix]; restoring != nil && selection.ID == [16]byte{} {
+		topics = append(topics, restoring)
+	}
+	if len(topics) == 0 {
+		return nil, selection.newNotFoundError()
+	}
+	for _, topic := range topics {
+		records = append(records, planTopicRemoval(catalog, topic)...)
+	}
+	return records, nil
+}
+
+// planTopicRemoval returns the records after which the nodes delete the topic's replicas.
+func planTopicRemoval(catalog *Catalog, topic *Topic) []batch.Record {
+	records := []batch.Record{newRecord(kindTopic, topic.Name, nil)}
+	for _, group := range topic.Groups {
+		records = append(records, newRecord(kindVoters, formatGroupID(group), nil), newRecord(kindGroup, formatGroupID(group), nil))
+		if catalog.Groups[group].Recovery != (Recovery{}) {
+			records = append(records, newRecord(kindRecovery, formatGroupID(group), nil))
+		}
+	}
+	return records
+}
+
+// planPurges removes the deleted topics whose time has passed, and the oldest ones while the cluster exceeds its limits
+// on groups. Those do not count against a new topic.
+func (l *layout) planPurges(view View) (records []batch.Record) {
+	groupCount, replicaCount, purgedCount := 0, 0, 0
+	for _, group := range l.groups {
+		if group.ID != ids.MetadataGroup {
+			groupCount, replicaCount = groupCount+1, replicaCount+l.getVoterCount(group)
+		}
+	}
+	// Dead nodes count, so that an outage purges nothing.
+	maxReplicas := MaxMeanReplicasPerNode * l.stayingRackSizes.getNodeCount()
+	for _, topic := range l.catalog.ListDeletedTopics() {
+		if purgedCount < maxPurgedGroups && (view.EarliestTimeMillis >= topic.Deletion.PurgeMillis || groupCount > MaxGroups || replicaCount > maxReplicas) {
+			records = append(records, planTopicRemoval(l.catalog, topic)...)
+			groupCount, replicaCount, purgedCount = groupCount-len(topic.Groups), replicaCount-len(topic.Groups)*topic.ReplicaCount, purgedCount+len(topic.Groups)
+		}
+	}
+	return records
+}
