@@ -70,6 +70,10 @@ components:
           type: boolean
         next_group:
           type: integer
+        quotas:
+          items:
+            $ref: '#/components/schemas/controller.Quota'
+          type: array
         revoked_owners:
           items:
             type: integer
@@ -784,6 +788,8 @@ components:
       properties:
         earlier:
           $ref: '#/components/schemas/replica.History'
+        lists_transactions:
+          type: boolean
       type: object
     Status:
       properties:
@@ -1137,6 +1143,29 @@ components:
             $ref: '#/components/schemas/controller.User'
           type: array
       type: object
+    controller.Quota:
+      properties:
+        entity:
+          $ref: '#/components/schemas/controller.QuotaEntity'
+        rates:
+          additionalProperties:
+            type: number
+          type: object
+      type: object
+    controller.QuotaEntity:
+      properties:
+        client_id:
+          $ref: '#/components/schemas/controller.QuotaName'
+        user:
+          $ref: '#/components/schemas/controller.QuotaName'
+      type: object
+    controller.QuotaName:
+      properties:
+        is_default:
+          type: boolean
+        name:
+          type: string
+      type: object
     controller.Resource:
       properties:
         is_prefix:
@@ -1162,6 +1191,10 @@ components:
           oneOf:
             - $ref: '#/components/schemas/controller.FinishRestore'
             - type: "null"
+        quotas:
+          items:
+            $ref: '#/components/schemas/controller.Quota'
+          type: array
         revoked_owners:
           items:
             type: integer
@@ -1389,6 +1422,19 @@ components:
         producer_expiry:
           type: integer
       type: object
+    node.Description:
+      properties:
+        ended_serial:
+          type: string
+        id:
+          type: string
+        producer:
+          $ref: '#/components/schemas/node.Producer'
+        start_time:
+          type: integer
+        status:
+          type: string
+      type: object
     node.ExportedSettings:
       properties:
         names:
@@ -1443,6 +1489,13 @@ components:
           type: integer
         term:
           type: integer
+      type: object
+    node.Producer:
+      properties:
+        epoch:
+          type: integer
+        id:
+          type: string
       type: object
     node.ReplicaReport:
       properties:
@@ -1609,6 +1662,8 @@ components:
       type: object
     node.Snapshot:
       properties:
+        aborted_start:
+          type: integer
         cluster:
           type: string
         compacted_through:
@@ -1627,6 +1682,10 @@ components:
             - type: "null"
         offsets:
           $ref: '#/components/schemas/segment.Range'
+        page_purge_point:
+          oneOf:
+            - type: integer
+            - type: "null"
         producer_files:
           items:
             $ref: '#/components/schemas/producerstore.RunFile'
@@ -1637,6 +1696,12 @@ components:
         stored_bytes:
           type: integer
         term:
+          type: integer
+        transactions:
+          items:
+            $ref: '#/components/schemas/node.Description'
+          type: array
+        unstable_offset_count:
           type: integer
       type: object
     node.Status:

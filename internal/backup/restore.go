@@ -130,6 +130,9 @@ func (r *restoration) finishCatalog(ctx context.Context, resetsCredentials bool)
 	for owners := range slices.Chunk(r.catalog.RevokedOwners, accessBatchLength) {
 		steps = append(steps, controller.RestoreStep{RevokedOwners: owners})
 	}
+	for quotas := range slices.Chunk(r.catalog.Quotas, accessBatchLength) {
+		steps = append(steps, controller.RestoreStep{Quotas: quotas})
+	}
 	keptUsers, keptACLs := r.catalog.Users, slices.Concat(r.catalog.ACLs, r.catalog.TypedACLs)
 	if resetsCredentials {
 		keptUsers, keptACLs = nil, nil

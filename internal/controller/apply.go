@@ -20,7 +20,7 @@ func NewCatalog() *Catalog {
 		Nodes: map[ids.Node]*Node{}, Topics: map[string]*Topic{}, Groups: map[ids.Group]*Group{},
 		SettingOverrides: map[string]string{}, NextGroup: ids.MetadataGroup + 1, ClusterVersion: version.OldestCluster,
 		topicsByID: map[[16]byte]*Topic{}, users: map[string]string{}, exactACLs: map[string][]ACL{},
-		revokedOwners: map[uint64]bool{}, processes: map[ids.Node]Process{},
+		quotas: map[QuotaEntity]map[Direction]float64{}, revokedOwners: map[uint64]bool{}, processes: map[ids.Node]Process{},
 	}
 	if err := parseOptions(clusterOptions, "cluster", nil, &catalog.Settings); err != nil {
 		panic(err)
@@ -68,6 +68,8 @@ func (c *Catalog) copyMaps(kind string) {
 	case kindUser:
 		c.users = maps.Clone(c.users)
 		c.UserVersion++
+	case kindQuota:
+		c.quotas = maps.Clone(c.quotas)
 	case kindRevoked:
 		c.revokedOwners = maps.Clone(c.revokedOwners)
 	case kindACL:
@@ -113,6 +115,8 @@ func (c *Catalog) applyRecord(kind, name string, value []byte, other *Catalog) e
 			c.users[name] = encoded
 		}
 		return nil
+	case kindQuota:
+		return c.applyQuota(name, value)
 	case kindRevoked:
 		return c.applyRevokedOwner(name)
 	case kindACL:

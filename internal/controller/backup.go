@@ -25,6 +25,7 @@ type Export struct {
 	TypedACLs []ACL `json:"typed_acls,omitempty"`
 
 	RevokedOwners []uint64 `json:"revoked_owners,omitempty"`
+	Quotas        []Quota  `json:"quotas,omitempty"`
 }
 
 // IterateUsers decodes one user at a time, in ascending order of name.
@@ -40,7 +41,7 @@ func (c *Catalog) IterateUsers() iter.Seq[User] {
 
 // BuildExportWithoutUsers shares slices and maps with the catalog. The caller streams IterateUsers.
 func (c *Catalog) BuildExportWithoutUsers() Export {
-	export := Export{NextGroup: c.NextGroup, Settings: map[string]string{}}
+	export := Export{NextGroup: c.NextGroup, Settings: map[string]string{}, Quotas: c.ListQuotas()}
 	acls := c.GetACLs()
 	slices.SortStableFunc(acls, func(a, b ACL) int { return toInt(b.IsDenied) - toInt(a.IsDenied) })
 	for _, acl := range acls {
@@ -132,6 +133,7 @@ type RestoreStep struct {
 	Topic    *RestoreTopic  `json:"topic,omitempty"`
 
 	RevokedOwners []uint64 `json:"revoked_owners,omitempty"`
+	Quotas        []Quota  `json:"quotas,omitempty"` // an entity that has a quota keeps it
 }
 
 // BeginRestore places the groups of a backup in a cluster that has never had a topic.
@@ -174,6 +176,8 @@ func planRestoreStep(catalog *Catalog, view View, step *RestoreStep) ([]batch.Re
 		maps.Copy(overrides, catalog.SettingOverrides)
 		state.IsFinished, state.FinishMillis = true, view.TimeMillis
 		return []batch.Record{newRestoreRecord(overrides, state)}, nil
+	case len(step.Quotas) > 0:
+		return planAlterQuotas(catalog, slices.DeleteFunc(slices.Clone(step.Quotas), func(quota Quota) bool { return catalog.quotas[quota.Entity] != nil }))
 	case len(step.RevokedOwners) > 0:
 		return planRevokeOwners(catalog, step.RevokedOwners...), nil
 	case len(step.Users) > 0:

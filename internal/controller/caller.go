@@ -33,6 +33,8 @@ func (c *Command) getRequiredRight() (_ Right, topic string) {
 		return Alter, c.GetTopicName()
 	case alter != nil:
 		return AlterConfigs, c.GetTopicName()
+	case c.AlterQuotas != nil:
+		return AlterConfigs, ""
 	case c.Reassign != nil || c.ChangeACLs != nil || c.AlterCredentials != nil || c.FinalizeUpgrade != nil:
 		return Alter, ""
 	}

@@ -164,6 +164,7 @@ type Catalog struct {
 	users      map[string]string
 	exactACLs  map[string][]ACL // by user name
 	prefixACLs []ACL
+	quotas     map[QuotaEntity]map[Direction]float64
 	// revokedOwners only grows, so an old catalog never takes a current user for a revoked one.
 	revokedOwners map[uint64]bool
 	// UserVersion changes whenever a user or an ACL does. It is local to this process.

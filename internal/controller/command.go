@@ -78,6 +78,8 @@ type Command struct {
 	ChangeACLs       *ChangeACLs       `json:"change_acls,omitempty"`
 	AlterCredentials *AlterCredentials `json:"alter_credentials,omitempty"`
 
+	AlterQuotas []Quota `json:"alter_quotas,omitempty"`
+
 	RevokeAll *struct{} `json:"revoke_all,omitempty"` // one step; see planRevokeAll
 
 	FinalizeUpgrade *version.Cluster `json:"finalize_upgrade,omitempty"`

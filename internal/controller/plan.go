@@ -54,6 +54,8 @@ func planCommand(catalog *Catalog, view View, command Command) ([]batch.Record, 
 		return planRevokeAll(catalog, command.Caller)
 	case command.AlterCredentials != nil:
 		return planAlterCredentials(catalog, command.AlterCredentials)
+	case command.AlterQuotas != nil:
+		return planAlterQuotas(catalog, command.AlterQuotas)
 	case command.ChangeACLs != nil:
 		return planChangeACLs(catalog, command.ChangeACLs)
 	case command.AddACL != nil:

@@ -29,6 +29,7 @@ const (
 	kindUser      = "user"
 	kindRevoked   = "revoked-owner" // the name is an owner, in decimal
 	kindReset     = "reset"         // the value is Catalog.ResetGeneration
+	kindQuota     = "quota"         // the name is a QuotaEntity's JSON
 	kindACL       = "acl"           // the name is the ACL's JSON
 )
 

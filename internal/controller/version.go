@@ -71,7 +71,7 @@ func (l *changeLog) addRecord(kind, name string, record *batch.Record) {
 		var acl struct{ User string }
 		_ = json.Unmarshal([]byte(name), &acl) // applyACL reports a malformed name
 		l.changes = append(l.changes, entityChange{kindUser + "/" + acl.User, record.Offset, false})
-	case kindTopic, kindUser, kindNode, kindSettings:
+	case kindTopic, kindUser, kindNode, kindSettings, kindQuota:
 		l.changes = append(l.changes, entityChange{kind + "/" + name, record.Offset, record.Value == nil})
 	case kindNextGroup:
 		if !l.isAfterNewGroup { // This is how a metadata leader of release 0.4.0 records a command without an effect.
@@ -166,6 +166,10 @@ func (c *Command) listEntities() (entities []string) {
 		}
 	case c.DeleteUser != nil:
 		addEntity(kindUser, c.DeleteUser.Name)
+	case c.AlterQuotas != nil:
+		for _, change := range c.AlterQuotas {
+			addEntity(kindQuota, string(encodeJSON(change.Entity)))
+		}
 	case c.AlterCredentials != nil:
 		addEntity(kindUser, c.AlterCredentials.Name)
 	case c.ChangeACLs != nil:

@@ -53,6 +53,9 @@ func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *a
 	if query.failure != nil {
 		return query.failure
 	}
+	if failure := s.checkQuota(controller.Produced, principal); failure != nil {
+		return failure
+	}
 	reserved := s.newExchange(s.config.Memory.Appends, w, timeout)
 	defer reserved.Release()
 	stopWatch := reserved.watchSocketReads(r)
@@ -61,6 +64,7 @@ func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *a
 	if failure := cmp.Or(failure, recheckRight(principal, auth.Produce, topic.Name)); failure != nil {
 		return failure
 	}
+	s.config.Quotas.Charge(getQuotaClient(controller.Produced, principal), len(key)+len(body))
 	records, failure := format.decodeRecords(body, key)
 	if failure != nil {
 		return failure

@@ -3,8 +3,10 @@ package httpapi
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -85,6 +87,7 @@ type apiError struct {
 	message string
 	// isOutcomeUnknown is set if an append may have been written.
 	isOutcomeUnknown bool
+	retryDelay       time.Duration // if more than the usual second
 	// isUnconfirmedDenial is set if a login or a right was refused retriably.
 	isUnconfirmedDenial bool
 	// dependsOnCatalog is set if newer settings or another group count of the topic may admit the append.
@@ -141,7 +144,7 @@ type errorResponse struct {
 func (s *Server) writeError(w http.ResponseWriter, r *http.Request, failure *apiError) {
 	s.metrics.errors.WithLabelValues(failure.kind.code).Inc()
 	if failure.kind.isRetriable() {
-		w.Header().Set("Retry-After", "1")
+		w.Header().Set("Retry-After", strconv.Itoa(max(1, int(math.Ceil(failure.retryDelay.Seconds())))))
 	} else if failure.kind == errUnauthenticated && r.Header.Get("X-Requested-With") != "pacelog-dashboard" {
 		// A browser holds a challenged request behind its login dialog, so the dashboard would see a timeout.
 		w.Header().Set("WWW-Authenticate", `Basic realm="pacelog", charset="UTF-8"`)

@@ -35,14 +35,14 @@ func newServerMetrics(s *Server) *serverMetrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "pacelog_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's certificate expires."},
 			func() float64 { return float64(certificates.GetExpiry().Unix()) })
 	}
-	newHandler := func(collector prometheus.Collector) http.Handler {
+	newHandler := func(nodeCollectors ...prometheus.Collector) http.Handler {
 		nodeRegistry := prometheus.NewRegistry()
-		nodeRegistry.MustRegister(collector)
+		nodeRegistry.MustRegister(nodeCollectors...)
 		return promhttp.HandlerFor(prometheus.Gatherers{registry, nodeRegistry}, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes})
 	}
 	return &serverMetrics{
 		aggregateHandler: newHandler(nodeCollector{s}),
-		namedHandler:     newHandler(&namedCollector{nodeCollector: nodeCollector{s}}),
+		namedHandler:     newHandler(append(s.config.Quotas.ListCollectors(), &namedCollector{nodeCollector: nodeCollector{s}})...),
 
 		requests:  factory.NewCounterVec(prometheus.CounterOpts{Name: "pacelog_http_requests_total", Help: "HTTP requests, by route."}, []string{"route"}),
 		errors:    factory.NewCounterVec(prometheus.CounterOpts{Name: "pacelog_http_errors_total", Help: "Refused or failed HTTP requests, by error code."}, []string{"code"}),
@@ -51,7 +51,7 @@ func newServerMetrics(s *Server) *serverMetrics {
 	}
 }
 
-// serveScrape shows the names of topics and consumer groups only to a user who may list all of them.
+// serveScrape shows the names of topics, consumer groups and users only to a user who may list all of them.
 func (m *serverMetrics) serveScrape(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
 	if principal.CanDescribe("") {
 		m.namedHandler.ServeHTTP(w, r)

@@ -404,6 +404,7 @@ components:
             - unsupported_encoding
             - offset_out_of_range
             - overloaded
+            - quota_exceeded
             - internal
             - no_leader
             - unavailable

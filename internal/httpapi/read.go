@@ -11,6 +11,7 @@ import (
 
 	"pacelog/internal/auth"
 	"pacelog/internal/batch"
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/memory"
 	"pacelog/internal/node"
@@ -84,6 +85,9 @@ type pageLabel struct {
 func (s *Server) newCursor(w http.ResponseWriter, r *http.Request, principal *auth.Principal, query *parameters, defaultOffset int64) (*cursor, *apiError) {
 	topic, failure := s.findTopic(r.Context(), r.PathValue("topic"), principal, auth.Consume)
 	if failure != nil {
+		return nil, failure
+	}
+	if failure := s.checkQuota(controller.Fetched, principal); failure != nil {
 		return nil, failure
 	}
 	c := &cursor{
@@ -300,6 +304,7 @@ func (s *Server) readRecords(w http.ResponseWriter, r *http.Request, principal *
 		return failure
 	}
 	body = append(append(body, "],"...), encodeJSON(&label)[1:]...) // The label's members follow the records.
+	s.config.Quotas.Charge(getQuotaClient(controller.Fetched, principal), len(body))
 	writeJSONHeader(w, http.StatusOK)
 	_ = c.memory.sendBody(w, append(body, '\n')) // An error means that the client is gone.
 	return nil

@@ -27,6 +27,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/memory"
 	"pacelog/internal/node"
+	"pacelog/internal/quota"
 	"pacelog/internal/transport"
 )
 
@@ -66,7 +67,8 @@ type Config struct {
 	AllowedHosts []string
 	// Collectors are exported at /metrics in addition to the node's figures.
 	Collectors []prometheus.Collector
-	Audit      *audit.Log // may be nil
+	Quotas     *quota.Limiter // may be nil
+	Audit      *audit.Log     // may be nil
 	// Memory is shared with the Kafka front end.
 	Memory *memory.ClientBudgets
 	Limits Limits

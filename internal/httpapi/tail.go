@@ -62,6 +62,7 @@ func (s *Server) tailRecords(w http.ResponseWriter, r *http.Request, principal *
 	s.metrics.tails.Inc()
 	defer s.metrics.tails.Dec()
 	for failure == nil && c.sendEvents(w, events) == nil && r.Context().Err() == nil {
+		s.pauseTail(r.Context(), principal, len(events))
 		events, label, failure = c.awaitEvents(r.Context(), label)
 		if failure == nil {
 			failure = recheckRight(principal, auth.Consume, c.target.topic.Name)

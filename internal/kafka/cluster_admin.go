@@ -34,6 +34,8 @@ func listClusterAPIs() map[kmsg.Key]api {
 		kmsg.DeleteACLs:                   {1, 3, names, respondWith((*call).handleDeleteACLs)},
 		kmsg.DescribeUserSCRAMCredentials: {0, 0, names, respondWith((*call).handleDescribeCredentials)},
 		kmsg.AlterUserSCRAMCredentials:    {0, 0, names, respondWith((*call).handleAlterCredentials)},
+		kmsg.DescribeClientQuotas:         {0, 1, small, respondWith((*call).handleDescribeClientQuotas)},
+		kmsg.AlterClientQuotas:            {0, 1, names, respondWith((*call).handleAlterClientQuotas)},
 		kmsg.ElectLeaders:                 {0, 2, names, respondWith((*call).handleElectLeaders)},
 		kmsg.AlterPartitionAssignments:    {0, 1, partitions, respondWith((*call).handleAlterReassignments)},
 		kmsg.DescribeQuorum:               {0, 2, small, respondWith((*call).handleDescribeQuorum)},

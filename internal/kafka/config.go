@@ -23,6 +23,7 @@ import (
 	"pacelog/internal/loop"
 	"pacelog/internal/memory"
 	"pacelog/internal/node"
+	"pacelog/internal/quota"
 )
 
 // Node is the part of *node.Node that the server uses.
@@ -56,6 +57,7 @@ type Config struct {
 	// TrustedProxies may name the client of a connection with the PROXY protocol.
 	TrustedProxies []netip.Prefix
 	Logger         *slog.Logger
+	Quotas         *quota.Limiter        // may be nil
 	Audit          *audit.Log            // may be nil
 	Registerer     prometheus.Registerer // nil keeps the metrics unregistered
 	Memory         *memory.ClientBudgets // shared with the HTTP front end

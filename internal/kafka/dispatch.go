@@ -71,9 +71,6 @@ func listAPIs() map[int16]api {
 		kmsg.OffsetDelete:               {0, 0, names, respondWith((*call).handleOffsetDelete)},
 		kmsg.DescribeCluster:            {0, 1, small, respondWith((*call).handleDescribeCluster)},
 		kmsg.DescribeLogDirs:            {0, 4, names, respondWith((*call).handleDescribeLogDirs)},
-		kmsg.DescribeClientQuotas:       {0, 1, small, respondWith((*call).handleDescribeClientQuotas)},
-
-		kmsg.AlterClientQuotas: {0, 1, names, respondWith((*call).refuseAlterClientQuotas)},
 	} {
 		apis[key.Int16()] = description
 	}

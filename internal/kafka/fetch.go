@@ -86,6 +86,7 @@ func (c *call) handleFetch(request *kmsg.FetchRequest) error {
 		c.output.writeMessage(&kmsg.FetchResponse{ErrorCode: kerr.FetchSessionIDNotFound.Code}, c.version)
 		return nil
 	}
+	c.limitFetch(request)
 	catalog, plan := c.server.node.GetCatalog(), c.planFetch(request, nil)
 	groups, copiedBytes, err := c.readWithinBudget(&plan.read)
 	if laggingNodes := plan.listLaggingPreferences(groups); len(laggingNodes) > 0 {
@@ -303,7 +304,7 @@ func countEncodedBytes(groups []node.GroupRead) (copiedBytes, sharedBytes int) {
 
 func (c *call) encodeFetch(request *kmsg.FetchRequest, partitions []fetchPartition, groups []node.GroupRead) {
 	e := c.output
-	e.writeInt32(0) // throttle time
+	e.writeInt32(c.chargeFetch(groups)) // throttle time
 	if c.version >= 7 {
 		e.writeInt16(0) // error code
 		e.writeInt32(0) // session ID

@@ -42,6 +42,7 @@ type produce struct {
 	transactionalID string // empty if the request has none
 	reserved        memory.Reservation
 	frameBytes      int
+	throttleTime    time.Duration // by the client's quota
 	// copyBytes are reserved during admission for copies of batches, and expandedBytes for decompressed batches.
 	copyBytes, expandedBytes int
 	recordErrorCount         int // of all partitions
@@ -97,6 +98,8 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 		requestErr = c.checkTransactionalProduce(p)
 	}
 
+	throttleTime := c.server.config.Quotas.Charge(c.getQuotaClient(controller.Produced), len(frame))
+	p.throttleTime = throttleTime
 	p.pendingCount.Store(1)
 	isQueueFull := c.responses.push(p)
 	var topic *controller.Topic
@@ -134,6 +137,7 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 		c.responses.waitForRoom()
 		c.endServerWait()
 	}
+	c.waitForQuota(controller.Produced, throttleTime)
 	return nil
 }
 
@@ -283,7 +287,7 @@ func (p *produce) encodeResponse(e *encoder) {
 		rest = rest[partitionCount:]
 	}
 	if version >= 1 {
-		e.writeInt32(int32(p.getRetryDelay().Milliseconds())) // the throttle time
+		e.writeInt32(convertThrottleTime(max(p.throttleTime, p.getRetryDelay())))
 	}
 	hints.writeEndpointsTag(e)
 	e.endResponse()

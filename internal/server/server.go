@@ -21,6 +21,7 @@ import (
 	"pacelog/internal/loop"
 	"pacelog/internal/memory"
 	"pacelog/internal/node"
+	"pacelog/internal/quota"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
 )
@@ -208,6 +209,8 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 		kafkaConfig.TLS = s.certificates.GetServerConfig()
 		kafkaConfig.Authenticator, httpConfig.Authenticator = authenticator, authenticator
 	}
+	quotas := quota.NewLimiter(n.GetCatalog, logger)
+	kafkaConfig.Quotas, httpConfig.Quotas = quotas, quotas
 	kafkaConfig.Audit, httpConfig.Audit = s.auditLog, s.auditLog
 	kafkaServer := kafka.NewServer(kafkaConfig)
 	s.acceptDrops(n, kafkaServer)

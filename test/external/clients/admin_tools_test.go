@@ -45,6 +45,9 @@ func TestKafkaSecurityTools(t *testing.T) {
 		{"AclCommand", "--remove --force --allow-principal User:billing --operation Write --topic ship", ``, false},
 		{"ConfigCommand", "--alter --user billing --add-config SCRAM-SHA-512=[iterations=8192,password=secret]", `Completed`, false},
 		{"ConfigCommand", "--describe --user billing", `SCRAM-SHA-512=iterations=8192`, false},
+		{"ConfigCommand", "--alter --user billing --client-defaults --add-config producer_byte_rate=1024,consumer_byte_rate=2048", `Completed`, false},
+		{"ConfigCommand", "--alter --user billing --client-defaults --delete-config consumer_byte_rate", `Completed`, false},
+		{"ConfigCommand", "--describe --entity-type users --entity-type clients", `user-principal 'billing', the default client-id are producer_byte_rate=1024.0\n`, false},
 		{"FeatureCommand", "describe", `pacelog.version\s+SupportedMinVersion: 4\s+SupportedMaxVersion: 5\s+FinalizedVersionLevel: 5`, false},
 		{"FeatureCommand", "downgrade --feature pacelog.version=4", `can only rise`, true},
 	})

@@ -103,8 +103,10 @@ func checkKafkaGoRefusals(t *testing.T, client *kafka.Client) {
 	checkResponse(t, client.AlterUserScramCredentials, `has no credential`, &kafka.AlterUserScramCredentialsRequest{
 		Deletions: []kafka.UserScramCredentialsDeletion{{Name: "a", Mechanism: kafka.ScramMechanismSha256}},
 	})
-	checkResponse(t, client.AlterClientQuotas, `no quotas`, &kafka.AlterClientQuotasRequest{
-		Entries: []kafka.AlterClientQuotaEntry{{Entities: []kafka.AlterClientQuotaEntity{{EntityType: "user", EntityName: "a"}}}},
+	checkResponse(t, client.AlterClientQuotas, `"request_percentage" is not supported`, &kafka.AlterClientQuotasRequest{
+		Entries: []kafka.AlterClientQuotaEntry{{
+			Entities: []kafka.AlterClientQuotaEntity{{EntityType: "user", EntityName: "a"}}, Ops: []kafka.AlterClientQuotaOps{{Key: "request_percentage", Value: 1}},
+		}},
 	})
 	checkResponse(t, client.ElectLeaders, `has its preferred leader`, &kafka.ElectLeadersRequest{Topic: name, Partitions: []int{0}})
 	checkResponse(t, client.AlterPartitionReassignments, `node 99 is not a member`, &kafka.AlterPartitionReassignmentsRequest{
