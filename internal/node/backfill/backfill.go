@@ -15,8 +15,9 @@ type Coordinator struct {
 	*process.Context
 	Dependencies
 
-	redundancy    load.Redundancy
-	isNetworkSlow bool // round trips take a quarter of the latency target
+	redundancy load.Redundancy
+	// isBypassAllowed lasts from when a large backfill moves until it has ended or stalled.
+	isBypassAllowed bool
 }
 
 // Init must precede any other call.

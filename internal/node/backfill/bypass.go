@@ -18,10 +18,21 @@ const (
 	alternationLength = 30 * time.Second
 )
 
+// The batches that bypassed the WAL and wait for a full block shrink with the backfill, to its remainder divided by
+// unflushedDivisor. Fewer than minEarlyFlushBytes of one replica are not worth an extra request.
+const (
+	unflushedDivisor   = 2
+	minEarlyFlushBytes = 32 << 10
+)
+
 // tickBypass decides which replicas keep live records out of the WAL, and how redundant the node is.
 func (c *Coordinator) tickBypass() {
-	// The bypass ends just before the backfill, so that the last transfers overlap the syncs that it owes.
-	isAllowed := !c.isNetworkSlow && c.CatchUp.GetMovingBytes() > c.Limits.WALTargetBytes/4
+	movingBytes := c.CatchUp.GetMovingBytes()
+	c.isBypassAllowed = movingBytes > c.Limits.WALTargetBytes/4 || c.isBypassAllowed && movingBytes > 0
+	isAllowed := c.isBypassAllowed
+	if isAllowed {
+		c.flushSkippedBatches(movingBytes / unflushedDivisor)
+	}
 	isForced := c.Config.Experiments.AlternateWALBypass && c.Now()-c.GetStartTime() < alternationLength &&
 		c.Now()%(alternationPeriod*time.Duration(2+c.Config.ID%2)) < alternationPeriod
 	var totalRate, promptRate, blockedPressure float64
@@ -49,6 +60,26 @@ func (c *Coordinator) tickBypass() {
 	}
 	// Live records alone can fill a slow disk, and would pile up behind gaps that are never filled.
 	c.Scheduler.SetPressure(iosched.BackfillWrite, blockedPressure)
+}
+
+// flushSkippedBatches writes the largest remainders in memory until the others take at most maxBytes. The replicas are in
+// step only once all are written, and the disk may be waiting for the sources until then.
+func (c *Coordinator) flushSkippedBatches(maxBytes int64) {
+	var candidates []*group.Group
+	var totalBytes int64
+	for _, g := range c.Groups.ListGroups() {
+		if g.IsBypassingWAL() && g.GetUnflushedBytes() >= minEarlyFlushBytes {
+			candidates, totalBytes = append(candidates, g), totalBytes+int64(g.GetUnflushedBytes())
+		}
+	}
+	if totalBytes <= maxBytes {
+		return
+	}
+	slices.SortStableFunc(candidates, func(a, b *group.Group) int { return b.GetUnflushedBytes() - a.GetUnflushedBytes() })
+	for index := 0; totalBytes > maxBytes; index++ {
+		totalBytes -= int64(candidates[index].GetUnflushedBytes())
+		c.Flusher.FlushEverything(candidates[index])
+	}
 }
 
 // allowsBypass reports that every possible leader of the group accepts a follower's loss of acknowledged, committed entries.

@@ -78,6 +78,7 @@ type Stores interface {
 
 // Flusher is implemented by flush.Flusher.
 type Flusher interface {
+	FlushEverything(g *group.Group)
 	RequestFlush(g *group.Group)
 	StartRequestedFlushes()
 	SyncEverything(g *group.Group)

@@ -101,9 +101,6 @@ func (c *Coordinator) TickBackfill() {
 	c.CatchUp.HandleTick(c.Load)
 	c.Flusher.StartRequestedFlushes()
 	if c.IsDue(2*process.TickInterval, 0) {
-		target, networkTime := c.Load.Budget.Target, 2*c.Load.RoundTrip
-		// A prompt third replica hides the slowest writes of the other two, which a slow network has no room for.
-		c.isNetworkSlow = networkTime >= target/4 && (c.isNetworkSlow || networkTime >= target*3/10)
 		c.tickBypass()
 	}
 }
