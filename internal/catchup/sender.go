@@ -45,6 +45,7 @@ type sender struct {
 	window    *window
 	streams   []*outboundStream // least recently served first
 	sentBytes int64
+	diskLimit diskLimit
 
 	pendingReads map[readPosition][]pendingRead // oldest first
 	unsent       []unsentBlocks                 // oldest first
@@ -150,6 +151,7 @@ func (s *sender) sendRefusal(peer ids.Node, group ids.Group, streamID uint64) (i
 }
 
 func (s *sender) handleTick(now time.Duration) {
+	s.diskLimit.recordTick(now, len(s.pendingReads) > 0)
 	s.releaseExternalReplies(func(reply externalReply) bool { return now > reply.deadline })
 	s.unsent = slices.DeleteFunc(s.unsent, func(entry unsentBlocks) bool { return now > entry.expiryTime })
 	for _, stream := range s.streams {

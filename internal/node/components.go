@@ -136,7 +136,8 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Scheduler: n.scheduler, WAL: &n.wal, Disk: &n.disk, Stores: &n.stores, Health: &n.health,
 	})
 	n.deferral.Init(n.process, deferral.Dependencies{
-		FS: environment.FS, Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk,
+		CatchUp: n.catchUp,
+		FS:      environment.FS, Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk,
 		Peers: &n.peers, Groups: &n.groups, Stores: &n.stores, Flusher: &n.flusher, Compactor: &n.compactor,
 		Replicas: &n.replicas,
 	})

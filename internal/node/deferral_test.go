@@ -79,7 +79,7 @@ func (s *scenario) createTopicWithConfig(name string, groupCount int, config map
 // forceDeferral makes the node defer its flush whenever it may, until the returned function is called.
 func forceDeferral(n *Node) (end func()) {
 	*accessField[bool](&n.deferral, "policy.isDeferring") = true
-	*accessField[time.Duration](&n.deferral, "policy.congestionTime") = n.process.Loop.Now() + time.Hour
+	*accessField[time.Duration](&n.deferral, "policy.backlogTime") = n.process.Loop.Now() + time.Hour
 	return func() { *accessField[bool](&n.deferral, "policy.isDeferring") = false }
 }
 

@@ -115,7 +115,6 @@ func (n events) HandleWALWriteStart() { n.rollback.SaveChangedSequences() }
 
 func (n events) HandleWALWriteEnd(duration time.Duration) {
 	n.health.ObserveDiskDelay(duration)
-	n.deferral.ObserveWALWrite(duration)
 }
 
 func (n events) HandleStoreOpen(g *group.Group) {

@@ -18,6 +18,8 @@ const (
 	surveyInterval = 100 * time.Millisecond
 	// minBacklogDuration is how long a backlog of the flush must last to show a lack of bandwidth.
 	minBacklogDuration = 500 * time.Millisecond
+	// maxBackfillReferenceFactor times Limits.WALLimitBytes of references may be created for the sake of a backfill.
+	maxBackfillReferenceFactor = 8
 	// retryDelay follows a failure to retain or delete files, or to materialize references.
 	retryDelay = time.Second
 	// failureDelay follows an I/O error of a job.
@@ -86,28 +88,13 @@ func (m *Manager) checkFlushBehind() bool {
 		return false
 	}
 	m.backlogStartTime = cmp.Or(m.backlogStartTime, m.Now())
-	return m.Load.IsSaturated() || m.Now()-m.backlogStartTime >= minBacklogDuration
+	return m.Now()-m.backlogStartTime >= minBacklogDuration
 }
 
-// ObserveWALWrite takes the duration of each successful write.
-func (m *Manager) ObserveWALWrite(duration time.Duration) {
-	threshold := m.Load.Budget.Disk
-	isFlushBehind := m.checkFlushBehind()
-	hasBacklog := m.Load.IsSaturated() || isFlushBehind
-	if hasBacklog {
-		threshold /= 2 // admission and pacing keep the writes of a saturated disk short
-	}
-	// One block of the flush delays a write on any slow disk, so only a backlog shows a lack of bandwidth.
-	isSlow := duration > threshold && (hasBacklog || m.policy.isDeferring || m.Now() < m.policy.trialExpiry)
-	if !m.policy.addWrite(m.Now(), duration, isSlow) {
-		return
-	}
-	status := m.Scheduler.GetStatus()
-	totals := counters{walBytes: status.WALUsage.WrittenBytes, flush: m.Flusher.GetOutput()}
-	for _, usage := range status.UsageByClass {
-		totals.backgroundBytes += usage.WrittenBytes
-	}
-	m.policy.finishInterval(m.Now(), totals, float64(m.Limits.WALTargetBytes)/minRateSeconds, isFlushBehind)
+// isBackfillWaiting reports that a backfill would get the disk time of the flush. That backfill reads none of the
+// references, which are newer than its gaps. Their size is bounded, because a series of moves can last for hours.
+func (m *Manager) isBackfillWaiting() bool {
+	return m.CatchUp.IsLimitedByDisk() && m.survey.referencedBytes < maxBackfillReferenceFactor*m.Limits.WALLimitBytes
 }
 
 // TickDeferral starts or ends the deferral, and the background work that follows from it.
@@ -128,7 +115,10 @@ func (m *Manager) TickDeferral() {
 		m.Logger.Warn("could not retain WAL files; will retry", "error", err)
 		m.resumeTime = m.Now() + retryDelay
 	}
-	m.policy.endIfUnneeded(m.Now(), m.Load.IsSaturated())
+	m.policy.addSample(m.Now(), sample{
+		walBytes: m.Scheduler.GetStatus().WALUsage.WrittenBytes, flush: m.Flusher.GetOutput(),
+		diskBytesPerSecond: m.Load.Device.BytesPerSecond, hasBacklog: m.checkFlushBehind() || m.Load.IsSaturated() || m.isBackfillWaiting(),
+	})
 	isNeeded := m.policy.isDeferring
 	if m.Config.Experiments.AlternateDeferral {
 		isNeeded = (m.Now()-m.GetStartTime())%alternationPeriod < alternationPeriod*3/4

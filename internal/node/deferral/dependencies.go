@@ -17,6 +17,7 @@ import (
 type Dependencies struct {
 	FS        vfs.FS
 	Scheduler Scheduler
+	CatchUp   CatchUp
 	Directory Directory
 	WAL       WAL
 	Disk      Disk
@@ -34,6 +35,11 @@ type Scheduler interface {
 	GetWindowBytes(class iosched.Class) int64
 	SetPressure(class iosched.Class, pressure float64)
 	SubmitJob(job iosched.Job)
+}
+
+// CatchUp is implemented by catchup.Engine.
+type CatchUp interface {
+	IsLimitedByDisk() bool
 }
 
 // Directory is implemented by datadir.Directory.

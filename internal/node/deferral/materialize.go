@@ -30,7 +30,7 @@ func (m *Manager) shouldMaterialize() bool {
 	if m.Disk.IsFull() {
 		return m.getDeadBytes() > m.survey.referencedBytes/4
 	}
-	return !m.WAL.IsRetaining() || m.getUrgency() > 0 || m.survey.hasOtherWAL || m.policy.isProbing(m.Now())
+	return !m.WAL.IsRetaining() || m.getUrgency() > 0 || m.survey.hasOtherWAL
 }
 
 // startJobs takes the oldest references first, which frees the oldest files.

@@ -3,116 +3,82 @@ package deferral
 import (
 	"time"
 
+	"pacelog/internal/load"
 	"pacelog/internal/node/flush"
 )
 
+// The thresholds are for the demand: the share of the disk's bandwidth that the live records take if written twice.
+// Syncs and small requests take another 15 to 40%.
 const (
-	// An interval ends with the first WAL write after minInterval, so that one long write makes one slow interval.
-	minInterval = 100 * time.Millisecond
-	// An interval is slow if slow writes took slowShare of it. congestedCount such intervals in a row start a deferral.
-	// One is enough during a trial, or while the flush is behind.
-	slowShare      = 0.3
-	congestedCount = 3
-	// A WAL that takes longer than minRateSeconds to reach its target size does not congest any disk.
-	minRateSeconds = 16
-	// A deferral ends once the disk has shown fitFactor times the WAL's rate, and has not been congested for minHold.
-	fitFactor = 2.5
+	// Below minStartDemand, a backlog has another cause than the disk's bandwidth.
+	minStartDemand = 0.4
+	// A deferral ends minHold after its last backlog if the demand is below fitDemand.
+	fitDemand = 0.65
 	minHold   = time.Second
-	// Otherwise it ends on trial, after a time without congestion that grows by holdFactor with each failed trial.
-	// A trial needs the disk to have shown trialFactor times the WAL's rate: one near the disk's limit delays appends
-	// for seconds. Paced materialization shows that without harm, for probeDuration of each maxHold, from firstProbe on.
-	trialFactor   = 1.85
-	firstProbe    = 32 * time.Second
-	probeDuration = 8 * time.Second
-	firstHold     = 4 * time.Second
-	maxHold       = 256 * time.Second
-	holdFactor    = 8
-	trialDuration = 10 * time.Second
+	// Up to maxTrialDemand it ends after a hold that grows by holdFactor each time that a backlog returns within
+	// trialDuration. Above, it lasts.
+	maxTrialDemand = 0.8
+	firstHold      = 4 * time.Second
+	maxHold        = 256 * time.Second
+	holdFactor     = 8
+	trialDuration  = 10 * time.Second
+
+	// The rates follow an increase quickly, so that a burst is deferred from its start.
+	rateRisePeriod = 200 * time.Millisecond
+	rateFallPeriod = 500 * time.Millisecond
 )
 
-// counters count from the start of the process.
-type counters struct {
-	walBytes, backgroundBytes int64
-	flush                     flush.Output
+// sample is the input of one decision. Its counters count from the start of the process.
+type sample struct {
+	walBytes int64
+	flush    flush.Output
+	// diskBytesPerSecond is load.Device.BytesPerSecond.
+	diskBytesPerSecond float64
+	// hasBacklog means that appends wait for admission, batches for their segments, or a backfill for reads.
+	hasBacklog bool
 }
 
-// policy decides from the durations of WAL writes whether the disk is too slow to write each batch twice.
+// policy defers the flush only while work piles up because the disk also writes live records twice. References cost
+// three to seven times their size in later reads, so slow writes alone, which any background work causes, are no reason.
 type policy struct {
-	intervalStart time.Duration
-	slowTime      time.Duration
-	totals        counters // at intervalStart
-	slowCount     int      // intervals in a row
+	walRate, flushRate, incompressibleRate load.RateMeter
+	// diskRate does not fall during a deferral. The small reads of references lower the measured bandwidth, so a deferral
+	// would otherwise prolong itself.
+	diskRate float64
 
-	// Bytes per second, over about half a second.
-	walRate, writeRate, flushRate, incompressibleRate float64
-	// peakRate is the highest writeRate of this deferral, a lower bound on the disk's bandwidth.
-	peakRate float64
-
-	isDeferring    bool
-	congestionTime time.Duration
-	hold           time.Duration
-	trialExpiry    time.Duration
+	isDeferring bool
+	backlogTime time.Duration // of the latest backlog during a deferral
+	hold        time.Duration
+	trialExpiry time.Duration
 }
 
-// addWrite reports whether the interval has ended.
-func (p *policy) addWrite(now, duration time.Duration, isSlow bool) bool {
-	if isSlow {
-		p.slowTime += duration
+func (p *policy) addSample(now time.Duration, current sample) {
+	p.walRate.UpdateOverPeriods(now, current.walBytes, rateRisePeriod, rateFallPeriod)
+	p.flushRate.UpdateOverPeriods(now, current.flush.TotalBytes, rateFallPeriod, rateFallPeriod)
+	p.incompressibleRate.UpdateOverPeriods(now, current.flush.IncompressibleBytes, rateFallPeriod, rateFallPeriod)
+	if !p.isDeferring || current.diskBytesPerSecond > p.diskRate {
+		p.diskRate = current.diskBytesPerSecond
 	}
-	return now-p.intervalStart >= minInterval
-}
-
-func (p *policy) finishInterval(now time.Duration, totals counters, minWALRate float64, isFlushBehind bool) {
-	seconds := (now - p.intervalStart).Seconds()
-	updateRate := func(rate *float64, byteCount int64) {
-		*rate += (float64(byteCount)/seconds - *rate) * min(2*seconds, 1)
-	}
-	walBytes := totals.walBytes - p.totals.walBytes
-	updateRate(&p.walRate, walBytes)
-	updateRate(&p.writeRate, walBytes+totals.backgroundBytes-p.totals.backgroundBytes)
-	updateRate(&p.flushRate, totals.flush.TotalBytes-p.totals.flush.TotalBytes)
-	updateRate(&p.incompressibleRate, totals.flush.IncompressibleBytes-p.totals.flush.IncompressibleBytes)
-	if p.slowCount++; p.slowTime.Seconds() < slowShare*seconds || float64(walBytes) < minWALRate*seconds {
-		p.slowCount = 0
-	}
-	p.intervalStart, p.slowTime, p.totals = now, 0, totals
-
-	isCongested := p.slowCount >= congestedCount || p.slowCount > 0 && (isFlushBehind || now < p.trialExpiry)
+	demand := 2 * p.walRate.PerSecond / max(p.diskRate, 1)
 	// A flush that compresses well takes little of the disk, and saves space and backfill bytes at once.
-	if isCongested && (p.isDeferring || 2*p.incompressibleRate > p.flushRate) {
-		p.noteCongestion(now)
-	}
-	p.peakRate = max(p.peakRate, p.writeRate)
-}
-
-func (p *policy) noteCongestion(now time.Duration) {
-	p.congestionTime = now
-	if p.isDeferring {
-		return
-	}
-	p.isDeferring, p.peakRate, p.hold = true, 0, min(p.hold*holdFactor, maxHold)
-	if now >= p.trialExpiry {
-		p.hold = firstHold
-	}
-}
-
-// endIfUnneeded may clear isDeferring. While appends queue, the rate of the WAL understates the load.
-func (p *policy) endIfUnneeded(now time.Duration, areAppendsQueued bool) {
-	if areAppendsQueued {
-		p.congestionTime = now
-	}
-	calmTime := now - p.congestionTime
-	switch {
+	isIncompressible := 2*p.incompressibleRate.PerSecond > p.flushRate.PerSecond
+	switch calmTime := now - p.backlogTime; {
 	case !p.isDeferring:
-	case calmTime >= minHold && fitFactor*p.walRate <= p.peakRate:
+		if current.hasBacklog && isIncompressible && demand >= minStartDemand {
+			p.startDeferral(now)
+		}
+	case current.hasBacklog: // the rate of the WAL understates the load
+		p.backlogTime = now
+	case calmTime >= minHold && demand < fitDemand:
 		p.isDeferring = false
-	case calmTime >= p.hold && trialFactor*p.walRate <= p.peakRate:
+	case calmTime >= p.hold && demand < maxTrialDemand:
 		p.isDeferring, p.trialExpiry = false, now+trialDuration
 	}
 }
 
-// isProbing reports whether background writes should measure the disk's spare bandwidth.
-func (p *policy) isProbing(now time.Duration) bool {
-	elapsed := now - p.congestionTime - firstProbe
-	return p.isDeferring && elapsed >= 0 && elapsed%maxHold < probeDuration
+func (p *policy) startDeferral(now time.Duration) {
+	p.isDeferring, p.backlogTime, p.hold = true, now, min(p.hold*holdFactor, maxHold)
+	if now >= p.trialExpiry {
+		p.hold = firstHold
+	}
 }

@@ -7,46 +7,47 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// diskModel drives a policy with a disk of 100 MB/s, whose WAL writes are slow while the load exceeds that.
+const sampleInterval = 100 * time.Millisecond
+
+// diskModel drives a policy with a disk of 100 MB/s, which has a backlog while the load exceeds what syncs leave of that.
 type diskModel struct {
 	policy
-	now     time.Duration
-	written counters
+	sample
+	now time.Duration
 
+	syncShare        float64
 	areAppendsQueued bool
+	isCompressible   bool
 }
 
 // runLoad returns the time during which the disk was congested.
 func (m *diskModel) runLoad(megabytesPerSecond int64, duration time.Duration) (congestedTime time.Duration) {
-	const intervalBytes = 10e6
+	m.diskBytesPerSecond = 100e6
 	for end := m.now + duration; m.now < end; {
 		copyCount := int64(2)
-		if m.endIfUnneeded(m.now, m.areAppendsQueued); m.isDeferring {
+		if m.isDeferring {
 			copyCount = 1
 		}
 		offeredBytes := megabytesPerSecond * 1e5
-		walBytes := min(offeredBytes, intervalBytes/copyCount)
-		m.written.walBytes += walBytes
-		m.written.backgroundBytes += walBytes * (copyCount - 1)
-		if m.isProbing(m.now) {
-			m.written.backgroundBytes += intervalBytes - walBytes
+		walBytes := min(offeredBytes, int64(10e6*(1-m.syncShare))/copyCount)
+		m.walBytes += walBytes
+		if m.flush.TotalBytes += walBytes; !m.isCompressible {
+			m.flush.IncompressibleBytes += walBytes
 		}
-		m.written.flush.TotalBytes += walBytes
-		m.written.flush.IncompressibleBytes += walBytes
-		if m.now += minInterval; walBytes < offeredBytes {
-			congestedTime += minInterval
+		if m.now += sampleInterval; walBytes < offeredBytes {
+			congestedTime += sampleInterval
 		}
-		m.addWrite(m.now, minInterval, walBytes < offeredBytes)
-		m.finishInterval(m.now, m.written, 1e6, false)
+		m.hasBacklog = m.areAppendsQueued || walBytes < offeredBytes
+		m.addSample(m.now, m.sample)
 	}
 	return congestedTime
 }
 
 func TestDeferralEndsSoonAfterABurst(t *testing.T) {
 	var m diskModel
-	m.runLoad(150, time.Minute)
+	m.runLoad(150, 300*time.Millisecond)
 	require.True(t, m.isDeferring)
-	require.Less(t, m.written.backgroundBytes, m.written.walBytes/100)
+	m.runLoad(150, time.Minute)
 	m.areAppendsQueued = true
 	m.runLoad(25, 2*time.Second)
 	require.True(t, m.isDeferring, "admission limits the rate")
@@ -58,16 +59,38 @@ func TestDeferralEndsSoonAfterABurst(t *testing.T) {
 func TestNoTrialWhileTheLoadNeedsTheDeferral(t *testing.T) {
 	var m diskModel
 	require.Less(t, m.runLoad(70, time.Hour), time.Second)
-	m.runLoad(45, maxHold+time.Second)
+	m.runLoad(38, firstHold+time.Second)
 	require.False(t, m.isDeferring, "a trial finds that the load fits twice")
+}
+
+func TestFailedTrialsBecomeRare(t *testing.T) {
+	m := diskModel{syncShare: 0.3}
+	require.Less(t, m.runLoad(38, time.Hour), 3*time.Second)
+}
+
+func TestLoadThatFitsTwiceIsNeverDeferred(t *testing.T) {
+	var m diskModel
+	for range 600 {
+		m.runLoad(45, sampleInterval)
+		require.False(t, m.isDeferring)
+	}
+}
+
+func TestBacklogOfAnotherCauseStartsNoDeferral(t *testing.T) {
+	m := diskModel{areAppendsQueued: true}
+	m.runLoad(15, time.Minute)
+	require.False(t, m.isDeferring)
+
+	m = diskModel{isCompressible: true}
+	m.runLoad(150, time.Minute)
+	require.False(t, m.isDeferring)
 }
 
 func TestOneLongWriteStartsNoDeferral(t *testing.T) {
 	var m diskModel
 	m.runLoad(30, time.Second)
 	m.now += 2 * time.Second
-	m.written.walBytes += 60e6
-	require.True(t, m.addWrite(m.now, 2*time.Second, true))
-	m.finishInterval(m.now, m.written, 1e6, false)
+	m.walBytes += 60e6
+	m.addSample(m.now, m.sample)
 	require.False(t, m.isDeferring)
 }
