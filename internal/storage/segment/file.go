@@ -136,6 +136,9 @@ func (f dataFile) findInvalidPending(h *header) ([]Range, error) {
 func (f dataFile) appendBlocks(current *layout, blocks []Block, options Options) (*layout, []Block, error) {
 	next, start, count := current.clone(), vfs.AlignUp(current.endPosition), 0
 	for position := start; count < len(blocks) && next.isContinuedBy(&blocks[count]) && !next.isFull(options); count++ {
+		if count > 0 && position-start+int64(len(blocks[count].Encoded)) > pooledBufferBytes-dataPosition {
+			break // a larger buffer would be allocated and cleared
+		}
 		next.addBlock(&blocks[count], position, options)
 		position = next.endPosition
 	}
