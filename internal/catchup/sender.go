@@ -97,10 +97,7 @@ func (s *sender) handleQuery(peer ids.Node, query *message) {
 		if heldEnd < query.offsets.End && !slices.ContainsFunc(replica.GetGaps(), func(gap segment.Range) bool {
 			return gap.Start <= heldEnd && heldEnd < gap.End
 		}) {
-			s.disk.NoteBackfill()
 			replica.FlushBatches()
-		} else if heldEnd > query.offsets.Start {
-			s.disk.NoteBackfill() // commits wait for this replica, even if it is not chosen as the source
 		}
 	}
 	s.sendMessage(peer, reply)
@@ -258,7 +255,7 @@ func (s *sender) readBlocks(stream *outboundStream, readBytes int64) {
 		Class:          iosched.BackfillRead,
 		EstimatedBytes: int(readBytes),
 		Run: func() (usage vfs.Usage) {
-			blocks, usage, err = store.ReadBlocks(offsets, int(readBytes))
+			blocks, usage, err = store.ReadSpanBlocks(offsets, int(readBytes))
 			store.RaiseAppendTimes(blocks)
 			return usage
 		},

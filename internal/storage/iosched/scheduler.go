@@ -148,6 +148,3 @@ func (s *Scheduler) GetStatus() Status {
 	status.WALBaseline, status.WALSpacing, status.StallCount = s.wal.meanTime+s.wal.ambientDelay, s.getWALPeriod(), s.throttle.cutCount
 	return status
 }
-
-// NoteBackfill has no effect.
-func (s *Scheduler) NoteBackfill() {}

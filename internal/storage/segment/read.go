@@ -53,7 +53,18 @@ func (s *Store) readRun(requested Range, budget readBudget, usage *vfs.Usage) (b
 
 // ReadBlocks returns contiguous blocks from exactly requested.Start to at most requested.End: at least
 // one, and beyond the first at most maxBytes of Encoded in all.
-func (s *Store) ReadBlocks(requested Range, maxBytes int) (result []Block, usage vfs.Usage, err error) {
+func (s *Store) ReadBlocks(requested Range, maxBytes int) ([]Block, vfs.Usage, error) {
+	blocks, usage, err := s.ReadSpanBlocks(requested, maxBytes)
+	for index := range blocks {
+		if maxBytes -= len(blocks[index].Encoded); maxBytes < 0 && index > 0 {
+			return blocks[:index], usage, nil
+		}
+	}
+	return blocks, usage, err
+}
+
+// ReadSpanBlocks is ReadBlocks, but may exceed maxBytes to finish a span, which the next call would otherwise read again.
+func (s *Store) ReadSpanBlocks(requested Range, maxBytes int) (result []Block, usage vfs.Usage, err error) {
 	budget := readBudget{storedBytes: int64(maxBytes), rawBytes: math.MaxInt64}
 	for {
 		blocks, served, err := s.readRun(requested, budget, &usage)
@@ -68,10 +79,11 @@ func (s *Store) ReadBlocks(requested Range, maxBytes int) (result []Block, usage
 			if err != nil {
 				return nil, usage, err
 			}
-			if budget.storedBytes -= int64(len(trimmed.Encoded)); budget.storedBytes < 0 && len(result) > 0 {
-				return result, usage, nil
-			}
+			budget.storedBytes -= int64(len(trimmed.Encoded))
 			result = append(result, trimmed)
+		}
+		if budget.storedBytes <= 0 {
+			return result, usage, nil
 		}
 		requested.Start, budget.isOptional = served.End, true
 	}
