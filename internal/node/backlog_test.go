@@ -16,6 +16,9 @@ func TestLongBacklogWaitsInTheClientsAndDrainsInOrder(t *testing.T) {
 	s := newScenarioOn(t, c)
 	groups := s.createTopicWithConfig("burst", 90, nil)
 	s.emulateDisks(diskRate, time.Millisecond)
+	for _, m := range s.members {
+		m.node.process.Config.Experiments.DisableDeferral = true // it would halve the drain, to about four of the clients' timeouts
+	}
 	fleet := s.startProducerFleet(groups, 150, 2000)
 	s.runFor(burstDuration)
 	fleet.recordsPerSecond = 100
