@@ -151,3 +151,18 @@ func TestTransactionalIDNeedsItsOwnGrant(t *testing.T) {
 	require.ErrorIs(t, client.ProduceSync(t.Context(), kgo.StringRecord("second")).FirstErr(), kerr.TransactionalIDAuthorizationFailed)
 	waitForOutput(cluster.Cluster, "billing\nsuccessor\n", "consume", "telemetry")
 }
+
+// The coordinator has committed the transaction of which the backup has the first half.
+func TestTopicRestoredBesideItsCoordinatorHidesAnOpenTransaction(t *testing.T) {
+	t.Parallel()
+	c, directory := testcluster.Start(t, singleNode), t.TempDir()
+	c.CreateTopic(api.CreateTopicRequest{Name: "t"})
+	client := c.NewKafkaClient(kgo.TransactionalID("id"), kgo.DefaultProduceTopic("t"), kgo.TransactionTimeout(testcluster.Timeout))
+	writeTransaction(t, client, "k=first")
+	createBackup(t, c, directory)
+	require.NoError(t, client.ProduceSync(t.Context(), kgo.StringRecord("second")).FirstErr())
+	require.NoError(t, client.EndTransaction(t.Context(), kgo.TryCommit))
+	restoreBackup(c, directory, "--topic", "t", "--as", "copy")
+	c.MustRun("plain\n", "produce", "copy")
+	waitForOutput(c, "plain\n", "consume", "copy")
+}

@@ -98,7 +98,7 @@ func (c *call) fillTransactionState(result *kmsg.DescribeTransactionsResponseTra
 			index, indexes[group.Topic] = len(result.Topics), len(result.Topics)
 			result.Topics = append(result.Topics, kmsg.DescribeTransactionsResponseTransactionStateTopic{Topic: group.Topic})
 		}
-		result.Topics[index].Partitions = append(result.Topics[index].Partitions, int32(group.Partition))
+		result.Topics[index].Partitions = append(result.Topics[index].Partitions, group.Partition)
 	}
 }
 

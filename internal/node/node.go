@@ -77,7 +77,7 @@ func (n *Node) start() {
 	n.snapshots.RegisterHandlers()
 	n.reads.RegisterHandlers()
 	n.stores.RegisterHandlers()
-	n.transactions.StartTransactions()
+	n.transactions.RegisterHandlers()
 	n.reuse.StartReuse()
 	n.loads.StartCollector()
 	n.producers.StartProducers()

@@ -21,6 +21,7 @@ func (n *Node) tick() {
 	n.access.TickAbsence(lateness)
 	n.metadata.ExtendTickExpiry()
 	n.reads.TickReads()
+	n.transactions.TickTransactions()
 	if !n.process.IsVisitDue() {
 		return
 	}

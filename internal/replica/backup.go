@@ -37,6 +37,10 @@ func DecodeSnapshot(
 	if s.GroupCount.Number > int64(groupCount) { // a recovery of the old catalog has lost that count
 		s.GroupCount.Number = 0
 	}
+	// The snapshot has only a part of each open transaction, whatever its coordinator has decided since.
+	for index := range s.open.list {
+		s.open.list[index].ID, s.open.list[index].Serial = "", 0
+	}
 	// A backup can be less compacted than its source. No replica may purge until all have compacted again, and the
 	// restored consumers have had delete.retention.ms.
 	s.PurgePoint, s.HasPurgeWaitStarted = 0, false

@@ -39,7 +39,8 @@ type Transaction struct {
 	ID         string // the transactional ID
 	ProducerID int64
 	Epoch      int16
-	// Serial grows with each transaction of the ID. It is 0, and ID is empty, if a recovery has lost the entryBegin.
+	// Serial grows with each transaction of the ID. It is 0, and ID is empty, if the transaction must be aborted without
+	// its coordinator: a recovery has lost the entryBegin, or the group is restored.
 	Serial uint64
 }
 

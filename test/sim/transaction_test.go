@@ -418,3 +418,38 @@ func TestLostPageOfAbortedTransactionsIsRebuilt(t *testing.T) {
 		s.compactEverything()
 	})
 }
+
+func TestFullCoordinatorRefusesNewIDsUntilOthersAreIdleForAnHour(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 1, 1, func(s *scenario) {
+		first := s.createCoordinators(time.Hour, nil)
+		client, coordinator := s.initClient(first, true), s.leader.process.node.GetTransactions()
+		open, number := s.writeTransaction(client, "a"), 0
+		var addedIDs []string
+		initNextID := func() error {
+			for number++; coordinator.FindCoordinatorGroup(fmt.Sprint(number)) != coordinator.FindCoordinatorGroup(first.name); number++ {
+			}
+			addedIDs = append(addedIDs, fmt.Sprint(number))
+			return s.awaitError(func(done func(error)) {
+				request := transactions.InitRequest{ID: fmt.Sprint(number), Expected: transactions.NoProducer, Timeout: time.Minute}
+				coordinator.InitProducer(request, func(_ transactions.Producer, err error) { done(err) })
+			})
+		}
+		for initNextID() == nil {
+			require.Less(t, len(addedIDs), 100)
+		}
+		require.ErrorIs(t, initNextID(), transactions.ErrNoRoom)
+		s.scheduler.RunFor(59 * time.Minute)
+		require.ErrorIs(t, initNextID(), transactions.ErrNoRoom)
+		require.NoError(t, s.tryEnd(open, true))
+		s.scheduler.RunFor(2 * time.Minute)
+		require.NoError(t, initNextID())
+
+		s.leader.cutPower()
+		s.leader.start()
+		s.runTransaction(client, true, "b")
+		require.ErrorIs(t, s.awaitError(func(done func(error)) {
+			s.leader.process.node.GetTransactions().DescribeTransaction(addedIDs[0], func(_ transactions.Description, err error) { done(err) })
+		}), node.ErrUnknownTransactionalID)
+	})
+}

@@ -17,8 +17,8 @@ import (
 
 const (
 	outcomeCheckInterval = 10 * time.Second
-	// outcomeRetryDelay applies while the topic of the coordinators does not exist.
-	outcomeRetryDelay = 500 * time.Millisecond
+	// outcomeRetryDelay follows a check that has failed.
+	outcomeRetryDelay = time.Second
 )
 
 // outcome is the second byte of a reply to methodOutcome.
@@ -51,15 +51,14 @@ func (s *Service) checkWatchedGroups() {
 		if state.openCallCount > 0 || state.checkedTerm == g.GetTerm() && s.Now() < state.nextCheckTime {
 			continue
 		}
-		if state.checkedTerm = g.GetTerm(); s.findTopic() == nil {
-			_ = s.CreateTopic() // The error ends with the upgrade, which only this node's catalog can lack.
-			state.nextCheckTime = s.Now() + outcomeRetryDelay
-			continue
-		}
-		state.nextCheckTime = s.Now() + outcomeCheckInterval
+		state.checkedTerm, state.nextCheckTime = g.GetTerm(), s.Now()+outcomeCheckInterval
 		for _, open := range slices.Clone(g.ListProposedTransactions()) {
 			state.openCallCount++
-			s.resolveTransaction(g, open.Transaction, false, func(error) { state.openCallCount-- })
+			s.resolveTransaction(g, open.Transaction, false, func(err error) {
+				if state.openCallCount--; err != nil {
+					state.nextCheckTime = min(state.nextCheckTime, s.Now()+outcomeRetryDelay)
+				}
+			})
 		}
 	}
 }
@@ -86,6 +85,11 @@ func (s *Service) resolveTransaction(g *group.Group, transaction replica.Transac
 	}
 	if transaction.ID == "" {
 		finish(outcomeAbort)
+		return
+	}
+	if s.findTopic() == nil {
+		_ = s.CreateTopic() // A recovery of the metadata group has lost the topic, or this node's catalog is behind.
+		done(nodeerr.ErrCoordinatorUnavailable)
 		return
 	}
 	var w wire.Writer

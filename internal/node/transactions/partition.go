@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// maxPartitionBytes bounds the memory of one partition's transactional IDs. At the bound, IDs that have been idle for
-	// MaxTimeout expire early, and then new IDs are refused.
-	maxPartitionBytes = 16 << 20
 	// entryBytes is the memory of an entry, apart from its ID and its groups.
 	entryBytes = 400
 	// idExpiry is how long an idle transactional ID is kept.
@@ -220,9 +217,15 @@ func (p *partition) expireOldest(minAge time.Duration) (isDeleted bool) {
 	return false
 }
 
+// getMaxBytes bounds the memory of the partition's transactional IDs. At the bound, IDs that have been idle for
+// MaxTimeout expire early, and then new IDs are refused.
+func (p *partition) getMaxBytes() int {
+	return min(p.service.Limits.ProducerBytes/partitionCount, 64<<20)
+}
+
 // makeRoom reports whether the partition is below its bound, if necessary after an early expiry.
 func (p *partition) makeRoom() bool {
-	for p.usedBytes >= maxPartitionBytes && p.expireOldest(MaxTimeout) {
+	for p.usedBytes >= p.getMaxBytes() && p.expireOldest(MaxTimeout) {
 	}
-	return p.usedBytes < maxPartitionBytes
+	return p.usedBytes < p.getMaxBytes()
 }

@@ -1,6 +1,7 @@
 package transactions
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -88,7 +89,7 @@ func (p *partition) attemptRequest(r *request) {
 		}
 		p.saveChange(e)
 	}
-	if err == ErrMarkersPending { //nolint:errorlint // the rules return it unwrapped
+	if errors.Is(err, ErrMarkersPending) {
 		e.blocked = append(e.blocked, r)
 		p.activateEntry(e)
 	} else {
@@ -171,8 +172,8 @@ func (s *Service) AddGroups(add AddRequest, done func(error)) {
 }
 
 func (p *partition) addGroups(e *entry, producer Producer, groups []ids.Group) (isChanged bool, err error) {
-	// New IDs are refused at the bound, and the rest of the memory is for the transactions of the others.
-	if p.usedBytes >= 2*maxPartitionBytes {
+	// New IDs are refused at the bound. As much again is for the transactions of the others.
+	if p.usedBytes >= 2*p.getMaxBytes() {
 		return false, ErrNoRoom
 	}
 	isChanged, err = e.addGroups(p, e.id, producer, groups)

@@ -37,7 +37,8 @@ const (
 
 	// requestTimeout bounds a request's wait for a load, a commit or the markers of the previous transaction.
 	requestTimeout = 5 * time.Second
-	sweepInterval  = 100 * time.Millisecond
+	// sweepInterval is below the tick of an idle node.
+	sweepInterval = 75 * time.Millisecond
 )
 
 // Errors of the coordinator, besides those in nodeerr.
@@ -63,6 +64,7 @@ type Service struct {
 	// watched lists the led groups that may have an open transaction.
 	watched         []*group.Group
 	isCreatingTopic bool
+	sweepTime       time.Duration
 }
 
 // Init must precede any other call.
@@ -84,20 +86,19 @@ var groupKey = attachment.Register[groupState](&group.Registry)
 
 func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }
 
-// StartTransactions runs once, when the node starts.
-func (s *Service) StartTransactions() {
+// RegisterHandlers runs once, when the node starts.
+func (s *Service) RegisterHandlers() {
 	s.Calls.RegisterHandler(methodJoin, s.serveJoin)
 	s.Calls.RegisterHandler(methodMarker, s.serveMarker)
 	s.Calls.RegisterHandler(methodOutcome, s.serveOutcome)
-	s.Loop.After(sweepInterval, s.runSweep)
 }
 
-// runSweep follows leadership, and ends what has timed out.
-func (s *Service) runSweep() {
-	if s.IsStopped() {
+// TickTransactions follows leadership, and ends what has timed out. It also runs on an idle node.
+func (s *Service) TickTransactions() {
+	if s.Now() < s.sweepTime+sweepInterval {
 		return
 	}
-	s.Loop.After(sweepInterval, s.runSweep)
+	s.sweepTime = s.Now()
 	s.checkWatchedGroups()
 	if topic := s.findTopic(); topic != nil {
 		for index := range s.partitions {
