@@ -70,8 +70,7 @@ be compacted locally afterwards.
 ## The last gap
 
 Fewest bytes first leaves the busiest group for last. On 12 nodes its source then sent 8 to 22 MB/s for 1.9 s of an 8.1 s catch-up, while the receiver's disk
-was idle (8 cores, so the sources were starved). A gap with more than an eighth of the node's remaining bytes now starts at once. Splitting one gap among several sources
-would shorten that tail further, but each part would start its own segment file. It was not built.
+was idle (8 cores, so the sources were starved). A gap with more than an eighth of the node's remaining bytes now starts at once. Such a gap is also [split among its sources](catch-up-bytes.md#one-large-gap).
 
 With the [WAL bypass](wal-bypass.md), a node's replicas are in step together. The order still decides when each group's history has all its copies.
 

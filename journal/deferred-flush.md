@@ -111,3 +111,7 @@ references, and all jobs stayed near the oldest file, so that one file kept ever
 | Drop its references after several failures | A passing error would cost a copy of every group in the file |
 | Let only the other replicas go on | A retained file holds batches of nearly all of them |
 | **Skip the extent whose read failed, and retry it every 5 s** | Chosen. It keeps at most the 64 files that the extent refers to |
+
+## Later
+
+The rule that starts and ends a deferral was [replaced](catch-up-bytes.md#when-to-defer), and stores now [share their syncs](shared-syncs.md).

@@ -75,3 +75,5 @@ segment syncs in steady state. Neither was tried.
 ## Deleted switch
 
 d88563d deleted `disable_wal_bypass`. Its parent, ce03930, still has it.
+
+The periodic checkpoint and the rule for slow networks were [later removed](catch-up-bytes.md#a-bypass-without-writes).
