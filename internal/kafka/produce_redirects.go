@@ -30,8 +30,8 @@ func (p *redirectPeriod) isPersistent(uptime int64) bool {
 	return end-p.start.Load() > persistentRedirectDuration && uptime-end <= persistentRedirectDuration
 }
 
-// takeRefreshRequest reports whether a redirect must omit its leader hint. A hint moves one partition, and franz-go and
-// librdkafka then request no Metadata, so each of their other partitions would first meet this node's stalls.
+// takeRefreshRequest reports whether a redirect must omit its leader hint. A hint moves one partition, and franz-go
+// then requests no Metadata, so each of its other partitions would first meet this node's stalls.
 func (c *connection) takeRefreshRequest() bool {
 	uptime := c.server.uptime.Load()
 	if !c.server.node.HasLeftAsUnfit() || uptime < c.redirects.nextRefreshRequest.Load() {

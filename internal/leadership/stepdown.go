@@ -311,7 +311,9 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		decision.Reason, isAcceptable = ReasonOverload, r.isFaster
 	case len(group.FasterLeaders) > 0:
 		decision.Reason, isAcceptable = ReasonSlowLink, func(node ids.Node, health *Health) bool {
-			return hasHeadroom(node, health) && !health.WasQueueing && slices.Contains(group.FasterLeaders, node)
+			// Three probes can pass a link that loses as many packets as this node's, so the miss shares must agree.
+			return hasHeadroom(node, health) && !health.WasQueueing && slices.Contains(group.FasterLeaders, node) &&
+				!MissesMore(health.MissShare, r.Self.MissShare/missRatio)
 		}
 	case r.Self.IsUnfit() && !group.HasStandingQueue:
 		decision.Reason, isAcceptable = ReasonLatency, r.missesLess

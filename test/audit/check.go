@@ -166,7 +166,7 @@ func checkLeaderChanges(v *verdict, history *History) {
 			if change.Leader == previous.Leader && (isExplained || change.Term == previous.Term) {
 				continue
 			}
-			isTransfer := slices.Contains([]string{"balance", "overload", "gap", "drain", "replica removal", "slow link", "appends failing"}, change.Reason)
+			isTransfer := slices.Contains([]string{"balance", "overload", "gap", "drain", "replica removal", "slow link", "latency", "appends failing"}, change.Reason)
 			if (isTransfer || !isExplained || history.HasStrictLeadership) && previous.Reason != "first election" {
 				interval := change.Time.Sub(previous.Time)
 				v.require(promiseOneMinute, interval >= minimumInterval, "%s at %v: node %d (%s) to node %d (%s) after %v", change.Group,

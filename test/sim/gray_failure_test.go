@@ -130,16 +130,19 @@ func TestGrayFailureMovesEachGroupOnceAndRestoresTheTarget(t *testing.T) {
 func TestGrayFailureOfAllNodesMovesNoLeader(t *testing.T) {
 	t.Parallel()
 	for name, fault := range grayFaults {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			runGrayScenario(t, func(s *scenario, groups []ids.Group) {
-				for index, target := range s.servers {
-					defer fault.start(s, target, rand.New(rand.NewPCG(1, uint64(index))))()
-				}
-				s.runGrayLoad(40*time.Second, groups)
-				s.requireNoLeaderChange(groups)
+		for seed := range uint64(2) {
+			t.Run(fmt.Sprintf("%s, seed %d", name, seed), func(t *testing.T) {
+				t.Parallel()
+				runGrayScenario(t, func(s *scenario, groups []ids.Group) {
+					s.scheduler.RunFor(time.Duration(seed) * time.Second / 2)
+					for index, target := range s.servers {
+						defer fault.start(s, target, rand.New(rand.NewPCG(seed+1, uint64(index))))()
+					}
+					s.runGrayLoad(40*time.Second, groups)
+					s.requireNoLeaderChange(groups)
+				})
 			})
-		})
+		}
 	}
 }
 
