@@ -88,6 +88,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [partial-reads](partial-reads.md): Small fetches read one block, through a cache.
 - [filtered-reads](filtered-reads.md): Reads by key and time use HTTP.
 - [append-health](append-health.md): The status reports failing appends, whatever the cause.
+- [consumer-protocol](consumer-protocol.md): KIP-848, its assignors, and offsets in transactions.
 - [consumer-lag-and-dashboard](consumer-lag-and-dashboard.md): Consumer lag, topic rates, and a dashboard that shows when it is out of date.
 
 ## Testing and measurement

@@ -10,6 +10,7 @@ import (
 
 	adminapi "pacelog/internal/api"
 	"pacelog/internal/auth"
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/kafka/coordinator"
 	"pacelog/internal/node/transactions"
@@ -27,12 +28,13 @@ func (s *Server) InspectShard(shard ids.Group, name string) (groups []adminapi.C
 	return s.coordinator.InspectShard(shard, name)
 }
 
-// checkConsumerGroup returns an error code unless the user has the consume right on the group's name.
-func (c *call) checkConsumerGroup(groupID string) int16 {
-	if c.principal.CanUseConsumerGroup(groupID) {
-		return 0
-	}
-	return getGroupDenialCode(c.denyRequest(errGroupDenied))
+// checkConsumerGroup returns an error code unless the user has right on the group's name.
+func (c *call) checkConsumerGroup(right auth.Right, groupID string) int16 {
+	return getGroupDenialCode(c.checkAccess(right, controller.ConsumerGroupResource, groupID))
+}
+
+func (c *call) getGroupClient() coordinator.Client {
+	return coordinator.Client{ID: c.clientID, Host: "/" + c.clientAddress.Addr().String()}
 }
 
 // getGroupDenialCode returns the code of a denial in a request to the coordinator, or 0 for nil.
@@ -40,70 +42,72 @@ func getGroupDenialCode(denial error) int16 {
 	return getErrorCode(denial, nil, kerr.CoordinatorNotAvailable)
 }
 
-// getTopicCheck returns the check of the topics whose offsets a request changes.
-func (c *call) getTopicCheck(groupID string) coordinator.TopicCheck {
-	groupCode := c.checkConsumerGroup(groupID)
+// getTopicCheck returns the check of the topics whose offsets a request uses. It needs right on the consumer group.
+func (c *call) getTopicCheck(right auth.Right, groupID string) coordinator.TopicCheck {
+	groupCode := c.checkConsumerGroup(right, groupID)
 	return func(topic string) int16 {
 		return cmp.Or(groupCode, getGroupDenialCode(c.checkRight(auth.Consume, topic)))
 	}
 }
 
 func (c *call) handleJoinGroup(request *kmsg.JoinGroupRequest) *kmsg.JoinGroupResponse {
-	if code := c.checkConsumerGroup(request.Group); code != 0 {
+	if code := c.checkConsumerGroup(auth.Consume, request.Group); code != 0 {
 		return coordinator.RefuseJoin(code, request.MemberID)
 	}
-	client := coordinator.Client{ID: c.clientID, Host: "/" + c.clientAddress.Addr().String()}
-	return c.server.coordinator.JoinGroup(c.ctx, request, client, c.socket.isClosedByClient, c.requestMemory.Release)
+	return c.server.coordinator.JoinGroup(c.ctx, request, c.getGroupClient(), c.socket.isClosedByClient, c.requestMemory.Release)
 }
 
 func (c *call) handleSyncGroup(request *kmsg.SyncGroupRequest) *kmsg.SyncGroupResponse {
-	if code := c.checkConsumerGroup(request.Group); code != 0 {
+	if code := c.checkConsumerGroup(auth.Consume, request.Group); code != 0 {
 		return &kmsg.SyncGroupResponse{ErrorCode: code}
 	}
 	return c.server.coordinator.SyncGroup(c.ctx, request, c.requestMemory.Release)
 }
 
 func (c *call) handleHeartbeat(request *kmsg.HeartbeatRequest) *kmsg.HeartbeatResponse {
-	if code := c.checkConsumerGroup(request.Group); code != 0 {
+	if code := c.checkConsumerGroup(auth.Consume, request.Group); code != 0 {
 		return &kmsg.HeartbeatResponse{ErrorCode: code}
 	}
 	return &kmsg.HeartbeatResponse{ErrorCode: c.server.coordinator.Heartbeat(c.ctx, request)}
 }
 
 func (c *call) handleLeaveGroup(request *kmsg.LeaveGroupRequest) *kmsg.LeaveGroupResponse {
-	if code := c.checkConsumerGroup(request.Group); code != 0 {
+	if code := c.checkConsumerGroup(auth.Consume, request.Group); code != 0 {
 		return &kmsg.LeaveGroupResponse{ErrorCode: code}
 	}
 	return c.server.coordinator.LeaveGroup(c.ctx, request)
 }
 
 func (c *call) handleOffsetCommit(request *kmsg.OffsetCommitRequest) *kmsg.OffsetCommitResponse {
-	return c.server.coordinator.CommitOffsets(c.ctx, request, c.getTopicCheck(request.Group))
+	return c.server.coordinator.CommitOffsets(c.ctx, request, c.getTopicCheck(auth.Consume, request.Group))
 }
 
 func (c *call) handleTxnOffsetCommit(request *kmsg.TxnOffsetCommitRequest) *kmsg.TxnOffsetCommitResponse {
 	code := c.getTransactionCode(cmp.Or(c.checkTransactionalID(auth.Produce, request.TransactionalID), transactions.CheckID(request.TransactionalID)), 0)
-	checkTopic := c.getTopicCheck(request.Group)
+	checkTopic := c.getTopicCheck(auth.Consume, request.Group)
 	return c.server.coordinator.CommitTransactionalOffsets(c.ctx, request, func(topic string) int16 { return cmp.Or(code, checkTopic(topic)) })
 }
 
 func (c *call) handleOffsetDelete(request *kmsg.OffsetDeleteRequest) *kmsg.OffsetDeleteResponse {
-	if code := c.checkConsumerGroup(request.Group); code != 0 {
+	if code := c.checkConsumerGroup(auth.Delete, request.Group); code != 0 {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
 	}
-	return c.server.coordinator.DeleteOffsets(c.ctx, request, c.socket.isClosedByClient, c.getTopicCheck(request.Group))
+	return c.server.coordinator.DeleteOffsets(c.ctx, request, c.socket.isClosedByClient, c.getTopicCheck(auth.Delete, request.Group))
 }
 
 func (c *call) handleDescribeGroups(request *kmsg.DescribeGroupsRequest) *kmsg.DescribeGroupsResponse {
 	response := &kmsg.DescribeGroupsResponse{}
 	for _, groupID := range removeRepeats(request.Groups, func(groupID string) string { return groupID }) {
-		description := kmsg.DescribeGroupsResponseGroup{Group: groupID, ErrorCode: c.checkConsumerGroup(groupID)}
+		description := kmsg.DescribeGroupsResponseGroup{Group: groupID, ErrorCode: c.checkConsumerGroup(auth.Describe, groupID)}
 		if description.ErrorCode == 0 {
 			description = c.server.coordinator.DescribeGroup(c.ctx, groupID)
 		}
+		if c.version >= 6 && description.State == "Dead" {
+			description.ErrorCode, description.ErrorMessage = kerr.GroupIDNotFound.Code, new("the consumer group does not exist")
+		}
 		description.AuthorizedOperations = operationsNotRequested
 		if request.IncludeAuthorizedOperations && description.ErrorCode == 0 {
-			description.AuthorizedOperations = 1<<kmsg.ACLOperationRead | 1<<kmsg.ACLOperationDescribe | 1<<kmsg.ACLOperationDelete
+			description.AuthorizedOperations = c.getOperations(controller.ConsumerGroupResource, groupID)
 		}
 		response.Groups = append(response.Groups, description)
 	}
@@ -116,16 +120,17 @@ func (c *call) handleListGroups(request *kmsg.ListGroupsRequest) *kmsg.ListGroup
 	}
 	groups, code := c.server.coordinator.ListGroups(c.ctx)
 	return &kmsg.ListGroupsResponse{ErrorCode: code, Groups: slices.DeleteFunc(groups, func(group kmsg.ListGroupsResponseGroup) bool {
-		return c.checkConsumerGroup(group.Group) != 0 || !matches(request.StatesFilter, group.GroupState) || !matches(request.TypesFilter, group.GroupType)
+		return !c.principal.HasRight(auth.Describe, controller.ConsumerGroupResource, group.Group) ||
+			!matches(request.StatesFilter, group.GroupState) || !matches(request.TypesFilter, group.GroupType)
 	})}
 }
 
 func (c *call) handleDeleteGroups(request *kmsg.DeleteGroupsRequest) *kmsg.DeleteGroupsResponse {
 	response := &kmsg.DeleteGroupsResponse{}
 	for _, groupID := range request.Groups {
-		code := c.checkConsumerGroup(groupID)
+		code := c.checkConsumerGroup(auth.Delete, groupID)
 		if code == 0 {
-			code = c.server.coordinator.DeleteGroup(c.ctx, groupID, c.socket.isClosedByClient, c.getTopicCheck(groupID))
+			code = c.server.coordinator.DeleteGroup(c.ctx, groupID, c.socket.isClosedByClient, c.getTopicCheck(auth.Delete, groupID))
 		}
 		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{Group: groupID, ErrorCode: code})
 	}

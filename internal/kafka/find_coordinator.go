@@ -6,6 +6,9 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/controller"
 )
 
 const (
@@ -16,10 +19,7 @@ const (
 	maxCoordinatorWait = 2 * time.Second
 )
 
-var (
-	errNoCoordinator = refuse(kerr.CoordinatorNotAvailable, "the consumer group's part of the offsets topic has no leader")
-	errGroupDenied   = refuse(kerr.GroupAuthorizationFailed, "the user lacks the consume right on this consumer group")
-)
+var errNoCoordinator = refuse(kerr.CoordinatorNotAvailable, "the consumer group's part of the offsets topic has no leader")
 
 func (c *call) handleFindCoordinator(request *kmsg.FindCoordinatorRequest) *kmsg.FindCoordinatorResponse {
 	ctx, cancel := context.WithTimeout(c.ctx, maxCoordinatorWait)
@@ -48,9 +48,9 @@ func (c *call) findCoordinator(ctx context.Context, coordinatorType int8, key st
 	case coordinatorType == coordinatorTypeTransaction:
 		return c.findTransactionCoordinator(ctx, key)
 	case coordinatorType != coordinatorTypeGroup:
-		return broker{}, refuse(kerr.InvalidRequest, "only consumer groups and transactional IDs have coordinators")
-	case !c.principal.CanUseConsumerGroup(key):
-		denial := c.denyRequest(errGroupDenied)
+		return broker{}, refuse(kerr.InvalidRequest, "only consumer groups and transactional IDs have coordinators; share groups are not supported")
+	}
+	if denial := c.checkAccess(auth.Describe, controller.ConsumerGroupResource, key); denial != nil {
 		return broker{}, &refusal{getGroupDenialCode(denial), denial.Error()}
 	}
 	id := c.server.coordinator.FindNode(ctx, key)

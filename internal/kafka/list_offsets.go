@@ -14,6 +14,10 @@ const (
 	timestampLatest   = -1
 	timestampEarliest = -2
 	timestampMaximum  = -3
+	// Without tiered storage, the earliest local offset is the earliest, and the other two do not exist.
+	timestampEarliestLocal = -4
+	timestampLatestTiered = -5
+	timestampEarliestPendingUpload = -6
 )
 
 // handleListOffsets is answered by the confirmed leader only, so the latest offset never goes backwards.
@@ -40,8 +44,8 @@ func (c *call) handleListOffsets(request *kmsg.ListOffsetsRequest) *kmsg.ListOff
 				lookup.Kind, lookup.Timestamp = node.LookupTimestamp, requested.Timestamp
 			case requested.Timestamp == timestampMaximum:
 				lookup.Kind = node.LookupMaxTimestamp
-			case requested.Timestamp < timestampMaximum:
-				result.ErrorCode = kerr.UnsupportedVersion.Code // the offsets of tiered storage
+			case requested.Timestamp < getMinTimestamp(c.version):
+				result.ErrorCode = kerr.UnsupportedVersion.Code
 				continue
 			}
 			c.startLookup(&pending, lookup, func(found node.LookupResult) {
@@ -63,12 +67,25 @@ func (c *call) fillListedOffset(result *kmsg.ListOffsetsResponseTopicPartition, 
 	switch {
 	case errors.Is(found.Err, node.ErrUnavailable) && c.version >= 5:
 		result.ErrorCode = kerr.OffsetNotAvailable.Code
-	case found.Err != nil:
+	case found.Err != nil, timestamp <= timestampLatestTiered:
 	case timestamp == timestampLatest:
 		result.Offset, result.LeaderEpoch = found.Position.LogEnd, int32(found.Position.Term)
-	case timestamp == timestampEarliest:
+	case timestamp == timestampEarliest, timestamp == timestampEarliestLocal:
 		result.Offset = found.Position.LogStart
 	case found.Offset >= 0:
 		result.Offset, result.Timestamp, result.LeaderEpoch = found.Offset, found.Timestamp, int32(found.OffsetTerm)
 	}
+}
+
+// getMinTimestamp returns the lowest special timestamp that a version of ListOffsets may request.
+func getMinTimestamp(version int16) int64 {
+	switch {
+	case version >= 11:
+		return timestampEarliestPendingUpload
+	case version >= 9:
+		return timestampLatestTiered
+	case version == 8:
+		return timestampEarliestLocal
+	}
+	return timestampMaximum
 }

@@ -92,6 +92,9 @@ func (c *call) writeMetadata(request *kmsg.MetadataRequest) error {
 	if c.version >= 8 && c.version <= 10 {
 		e.writeInt32(c.getClusterOperations(request.IncludeClusterAuthorizedOperations))
 	}
+	if c.version >= 13 {
+		e.writeInt16(0) // error code
+	}
 	e.writeNoTags()
 	return nil
 }

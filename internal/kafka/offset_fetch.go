@@ -3,6 +3,8 @@ package kafka
 import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/auth"
 )
 
 func (c *call) handleOffsetFetch(request *kmsg.OffsetFetchRequest) *kmsg.OffsetFetchResponse {
@@ -21,10 +23,10 @@ func (c *call) handleOffsetFetch(request *kmsg.OffsetFetchRequest) *kmsg.OffsetF
 }
 
 func (c *call) fetchOffsets(groupID string, topics []kmsg.OffsetFetchRequestGroupTopic, requiresStable bool) ([]kmsg.OffsetFetchResponseGroupTopic, int16) {
-	if code := c.checkConsumerGroup(groupID); code != 0 {
+	if code := c.checkConsumerGroup(auth.Describe, groupID); code != 0 {
 		return nil, code
 	}
-	results, code := c.server.coordinator.FetchOffsets(c.ctx, groupID, topics, requiresStable, c.getTopicCheck(groupID))
+	results, code := c.server.coordinator.FetchOffsets(c.ctx, groupID, topics, requiresStable, c.getTopicCheck(auth.Describe, groupID))
 	for _, topic := range results {
 		// Clients retry this code only for the whole group.
 		if len(topic.Partitions) > 0 && topic.Partitions[0].ErrorCode == kerr.CoordinatorNotAvailable.Code {

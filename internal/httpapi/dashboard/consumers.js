@@ -3,7 +3,7 @@ import { formatCount, formatFacts, formatQuantity, formatTimestamp } from "./for
 import { createNumberColumn, createTable, SortableTable } from "./table.js";
 
 const maxPartitionRowCount = 100;
-const stateTones = new Map([["Stable", "good"], ["PreparingRebalance", "busy"], ["CompletingRebalance", "busy"]]);
+const stateTones = new Map([["Stable", "good"], ["PreparingRebalance", "busy"], ["CompletingRebalance", "busy"], ["Assigning", "busy"], ["Reconciling", "busy"]]);
 
 /** @type {import("./table.js").Column<ConsumerGroup>[]} */
 const groupColumns = [

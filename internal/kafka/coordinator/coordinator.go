@@ -1,4 +1,5 @@
-// Package coordinator implements Kafka's classic consumer group protocol.
+// Package coordinator implements Kafka's consumer groups: their offsets, also in transactions, and their membership
+// under the classic protocol (classicMembership) or the consumer protocol (consumerMembership).
 //
 // Each log group of controller.OffsetsTopic is a shard. The node that leads it coordinates the consumer
 // groups that hash to it, from a copy in memory that is valid for one term. Writes are fenced by that term

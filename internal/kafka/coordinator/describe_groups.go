@@ -29,6 +29,9 @@ func (c *Coordinator) DescribeGroup(ctx context.Context, groupID string) kmsg.De
 		return description
 	}
 	defer evict()
+	if g.usesConsumerProtocol() {
+		return g.consumers.describeAsClassic()
+	}
 	description.State, description.ProtocolType = string(g.state), g.protocolType
 	for _, m := range g.listMembers() {
 		described := kmsg.DescribeGroupsResponseGroupMember{MemberID: m.id, InstanceID: m.instanceID, ClientID: m.client.ID, ClientHost: m.client.Host}

@@ -43,6 +43,11 @@ func (s *shard) getStateTime(state groupState) time.Time {
 
 // renewEmptyState records a use of a consumer group without members.
 func (g *group) renewEmptyState() {
+	if g.consumers != nil {
+		g.consumers.markDirty()
+		g.consumers.flushState()
+		return
+	}
 	g.setState(stateEmpty)
 	g.storeState(func(int16) {})
 }

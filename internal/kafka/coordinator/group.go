@@ -41,6 +41,9 @@ type group struct {
 	stateTime    time.Time
 	protocolType string
 	classicMembership
+	// consumers is set while the group uses the consumer protocol. It then has no classic members, and its state is
+	// stateEmpty, stateStable or stateDead.
+	consumers *consumerMembership
 
 	offsets  map[topicPartition]committedOffset // committed only
 	isStored bool                               // the log may hold a record of its state
@@ -66,9 +69,24 @@ func (s *shard) ensureGroup(id string) *group {
 	return g
 }
 
+func (g *group) countMembers() int {
+	if g.consumers != nil {
+		return len(g.consumers.members)
+	}
+	return len(g.members)
+}
+
+// getStateName returns the state that Kafka reports for the group's protocol.
+func (g *group) getStateName() string {
+	if g.consumers != nil {
+		return g.consumers.getStateName()
+	}
+	return string(g.state)
+}
+
 // removeIfUnused drops a consumer group that has nothing in memory or in the log.
 func (g *group) removeIfUnused() {
-	if !g.isStored && len(g.members)+len(g.invitedMembers)+len(g.offsets)+g.pendingWriteCount == 0 && g.shard.groups[g.id] == g {
+	if !g.isStored && g.countMembers()+len(g.invitedMembers)+len(g.offsets)+g.pendingWriteCount == 0 && g.shard.groups[g.id] == g {
 		g.addBytes(-g.usedBytes)
 		delete(g.shard.groups, g.id)
 	}
@@ -94,7 +112,7 @@ func (g *group) checkMemberRoom(byteCount int) int16 {
 	switch {
 	case g.hasRoom(byteCount):
 		return 0
-	case g.usedBytes+byteCount > maxGroupBytes || len(g.offsets)+len(g.members) == 0:
+	case g.usedBytes+byteCount > maxGroupBytes || len(g.offsets)+g.countMembers() == 0:
 		return kerr.GroupMaxSizeReached.Code
 	case g.shard.hasRoom(byteCount - rebalanceReserveBytes):
 		return 0

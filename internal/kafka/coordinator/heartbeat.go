@@ -39,6 +39,9 @@ func (s *shard) renewMemberSession(ctx context.Context, request *kmsg.HeartbeatR
 			return kerr.NotCoordinator.Code
 		}
 	}
+	if g.usesConsumerProtocol() {
+		return g.consumers.handleClassicHeartbeat(request)
+	}
 	if _, code = g.findCurrentMember(request.MemberID, request.InstanceID, request.Generation); code == 0 && g.state == statePreparing {
 		return kerr.RebalanceInProgress.Code
 	}

@@ -37,7 +37,7 @@ func (c *Coordinator) InspectShard(logGroup ids.Group, name string) (groups []ap
 
 func (g *group) buildDetail(catalog *controller.Catalog) api.ConsumerGroupDetail {
 	detail := api.ConsumerGroupDetail{Members: []api.ConsumerMember{}, ConsumerGroup: api.ConsumerGroup{
-		Name: g.id, State: string(g.state), Coordinator: g.shard.node.GetID(), MemberCount: len(g.members),
+		Name: g.id, State: g.getStateName(), Coordinator: g.shard.node.GetID(), MemberCount: g.countMembers(),
 	}}
 	partitions := map[ids.Group]api.ConsumerPartition{}
 	for _, m := range g.listMembers() {
@@ -45,6 +45,14 @@ func (g *group) buildDetail(catalog *controller.Catalog) api.ConsumerGroupDetail
 		detail.Members = append(detail.Members, api.ConsumerMember{ID: m.id, ClientID: m.client.ID, Host: host})
 		if g.state == stateStable && g.protocolType == consumerProtocolType {
 			m.addAssignedPartitions(catalog, partitions)
+		}
+	}
+	if g.usesConsumerProtocol() {
+		for _, m := range g.consumers.listMembers() {
+			detail.Members = append(detail.Members, api.ConsumerMember{ID: m.id, ClientID: m.ClientID, Host: strings.TrimPrefix(m.ClientHost, "/")})
+			for _, topic := range m.Assigned.getUnion(m.Revoking).listNamedTopics(catalog) {
+				addOwnedPartitions(catalog.Topics[topic.Topic], topic.Partitions, m.id, partitions)
+			}
 		}
 	}
 	for key, committed := range g.offsets {
@@ -73,12 +81,16 @@ func (m *member) addAssignedPartitions(catalog *controller.Catalog, partitions m
 		return
 	}
 	for _, assigned := range assignment.Topics {
-		topic := catalog.Topics[assigned.Topic]
-		for _, partition := range assigned.Partitions {
-			if topic != nil && partition >= 0 && int(partition) < len(topic.Groups) {
-				id := topic.Groups[partition]
-				partitions[id] = api.ConsumerPartition{Topic: topic.Name, Partition: partition, Group: id, MemberID: m.id}
-			}
+		addOwnedPartitions(catalog.Topics[assigned.Topic], assigned.Partitions, m.id, partitions)
+	}
+}
+
+// addOwnedPartitions accepts a nil topic.
+func addOwnedPartitions(topic *controller.Topic, indexes []int32, memberID string, partitions map[ids.Group]api.ConsumerPartition) {
+	for _, index := range indexes {
+		if topic != nil && index >= 0 && int(index) < len(topic.Groups) {
+			id := topic.Groups[index]
+			partitions[id] = api.ConsumerPartition{Topic: topic.Name, Partition: index, Group: id, MemberID: memberID}
 		}
 	}
 }

@@ -32,8 +32,15 @@ func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequ
 		s.mutex.Unlock()
 		return RefuseJoin(code, request.MemberID)
 	}
+	g.downgradeIfEmpty()
 	if g.replacesStaticMember(request) && isClosedByClient() { // that member may be the client's retry on another connection
 		responses <- RefuseJoin(kerr.CoordinatorNotAvailable.Code, "")
+	} else if g.usesConsumerProtocol() {
+		response := g.consumers.handleClassicJoin(request, client)
+		if code := s.commitAndUnlock(ctx, g, response.ErrorCode); code != response.ErrorCode {
+			return RefuseJoin(code, request.MemberID)
+		}
+		return response
 	} else if response := g.join(request, client, responses); response != nil {
 		responses <- response
 	}
@@ -51,7 +58,16 @@ func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequ
 }
 
 func (g *group) replacesStaticMember(request *kmsg.JoinGroupRequest) bool {
-	return request.MemberID == "" && request.InstanceID != nil && g.staticMembers[*request.InstanceID] != nil
+	return request.MemberID == "" && request.InstanceID != nil &&
+		(g.staticMembers[*request.InstanceID] != nil || g.consumers != nil && g.consumers.staticMembers[*request.InstanceID] != nil)
+}
+
+// inviteMember sends a new member its ID. A retry of a first join that timed out then reuses the ID instead of adding
+// another member.
+func (g *group) inviteMember(memberID string, deadline time.Time) *kmsg.JoinGroupResponse {
+	g.invitedMembers[memberID] = deadline
+	g.addBytes(memberOverheadBytes)
+	return RefuseJoin(kerr.MemberIDRequired.Code, memberID)
 }
 
 func validateJoin(request *kmsg.JoinGroupRequest) int16 {
@@ -83,10 +99,7 @@ func (g *group) join(request *kmsg.JoinGroupRequest, client Client, responses ch
 	if memberID == "" {
 		memberID = client.ID + "-" + rand.Text()
 		if request.InstanceID == nil && request.Version >= 4 {
-			// A retry of a first join that timed out then reuses the ID instead of adding another member.
-			g.invitedMembers[memberID] = now.Add(sessionTimeout)
-			g.addBytes(memberOverheadBytes)
-			return RefuseJoin(kerr.MemberIDRequired.Code, memberID)
+			return g.inviteMember(memberID, now.Add(sessionTimeout))
 		}
 	}
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
@@ -13,8 +14,15 @@ func (c *Coordinator) LeaveGroup(ctx context.Context, request *kmsg.LeaveGroupRe
 	if code != 0 {
 		return &kmsg.LeaveGroupResponse{ErrorCode: code}
 	}
+	g := s.groups[request.Group]
+	if g.usesConsumerProtocol() && g.consumers.isDowngrading {
+		s.mutex.Unlock()
+		return &kmsg.LeaveGroupResponse{ErrorCode: kerr.CoordinatorLoadInProgress.Code}
+	}
 	response := s.removeLeavingMembers(request)
-	s.mutex.Unlock()
+	if code := s.commitAndUnlock(ctx, g, 0); code != 0 {
+		return &kmsg.LeaveGroupResponse{ErrorCode: code}
+	}
 	for _, result := range response.Members {
 		if isMembershipRefusal(result.ErrorCode) {
 			if code := s.confirmRefusal(ctx, result.ErrorCode); code != result.ErrorCode {
@@ -39,7 +47,9 @@ func (s *shard) removeLeavingMembers(request *kmsg.LeaveGroupRequest) *kmsg.Leav
 			memberID = g.staticMembers[*requested.InstanceID].id
 		}
 		m, code := g.findMember(memberID, requested.InstanceID)
-		if code == 0 {
+		if g.usesConsumerProtocol() {
+			code = g.consumers.handleClassicLeave(memberID, requested.InstanceID)
+		} else if code == 0 {
 			g.deleteMember(m)
 			hasChanged = true
 		} else if g != nil && g.deleteInvitation(memberID) {

@@ -15,9 +15,11 @@ func (c *Coordinator) ListGroups(ctx context.Context) ([]kmsg.ListGroupsResponse
 			return nil, kerr.CoordinatorLoadInProgress.Code
 		}
 		for _, g := range s.groups {
-			groups = append(groups, kmsg.ListGroupsResponseGroup{
-				Group: g.id, ProtocolType: g.protocolType, GroupState: string(g.state), GroupType: "classic",
-			})
+			listed := kmsg.ListGroupsResponseGroup{Group: g.id, ProtocolType: g.protocolType, GroupState: g.getStateName(), GroupType: "classic"}
+			if g.usesConsumerProtocol() {
+				listed.GroupType = "consumer"
+			}
+			groups = append(groups, listed)
 		}
 		s.mutex.Unlock()
 	}

@@ -75,13 +75,16 @@ func findLogGroup(catalog *controller.Catalog, key topicPartition) ids.Group {
 }
 
 // resolveCommits returns the offsets to store, and sets the code of the other commits.
-func (s *shard) resolveCommits(commits []requestedCommit, confirmation node.TopicConfirmation) map[topicPartition]committedOffset {
+func (s *shard) resolveCommits(request *kmsg.OffsetCommitRequest, commits []requestedCommit, confirmation node.TopicConfirmation) map[topicPartition]committedOffset {
 	// The catalog is read under the mutex, so a deleted topic's offset never follows one of its successor.
 	catalog, now := s.node.GetCatalog(), s.node.GetLatestClusterTime().UnixMilli()
 	offsets := map[topicPartition]committedOffset{}
 	for _, requested := range commits {
 		requested.offset.commitMillis = now
 		requested.offset.logGroup, *requested.code = resolvePartition(catalog, confirmation, requested.key)
+		if *requested.code == 0 && s.groups[request.Group].mayCommitToDeletedTopic(catalog, request.MemberID, catalog.Topics[requested.key.topic]) {
+			*requested.code = kerr.UnknownTopicOrPartition.Code
+		}
 		if *requested.code == 0 {
 			offsets[requested.key] = requested.offset
 		}
@@ -107,7 +110,7 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 		return code
 	}
 	s.mutex.Lock()
-	offsets := s.resolveCommits(commits, confirmation)
+	offsets := s.resolveCommits(request, commits, confirmation)
 	if len(offsets) == 0 || s.ctx.Err() != nil {
 		s.mutex.Unlock()
 		return kerr.NotCoordinator.Code // without offsets, every commit has its own code
@@ -163,6 +166,9 @@ func (g *group) checkCommitter(request *kmsg.OffsetCommitRequest) int16 {
 	}
 	if g.state == stateEmpty && request.Generation < 0 {
 		return 0
+	}
+	if g.consumers != nil {
+		return g.consumers.checkCommitter(request.MemberID, request.InstanceID, request.Generation)
 	}
 	g.removeMemberOfDeletedTopic(request.MemberID)
 	_, code := g.findCurrentMember(request.MemberID, request.InstanceID, request.Generation)

@@ -85,6 +85,11 @@ func (c *Coordinator) DeleteOffsets(
 // getSubscribedTopics fails if there are members whose subscriptions cannot be read. They must not be evicted.
 func (g *group) getSubscribedTopics() (map[string]bool, int16) {
 	isSubscribed := map[string]bool{}
+	if g.consumers != nil {
+		for topic := range g.consumers.subscriberCounts {
+			isSubscribed[topic] = true
+		}
+	}
 	for _, m := range g.members {
 		topics, isValid := parseSubscription(m.protocols[0].Metadata)
 		if !isValid || g.protocolType != consumerProtocolType {

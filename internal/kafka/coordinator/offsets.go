@@ -105,6 +105,7 @@ func (g *group) writeDeletion() <-chan int16 {
 				g.deleteInvitation(memberID)
 			}
 			g.isStored, g.storedState = false, nil
+			g.dropConsumers()
 			g.removeIfUnused()
 		}
 	})

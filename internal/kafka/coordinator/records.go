@@ -101,6 +101,8 @@ func (s *shard) replayRecord(record *batch.Record) error {
 		return s.replayOffset(record)
 	case groupKeyVersion:
 		return s.replayGroup(record)
+	case memberKeyVersion:
+		return s.replayMember(record)
 	default:
 		return fmt.Errorf("key has the unknown version %d", version)
 	}
@@ -166,8 +168,8 @@ func (s *shard) replayGroup(record *batch.Record) error {
 	g.isStored, g.state, g.stateTime = record.Value != nil, stateEmpty, time.UnixMilli(value.CurrentStateTimestamp)
 	g.setStoredState(&value)
 	g.protocolType, g.generation, g.protocol, g.leaderID = value.ProtocolType, value.Generation, "", ""
-	if value.Protocol == nil || value.Leader == nil {
-		return nil
+	if err := g.replayEpochs(&value.UnknownTags); err != nil || value.Protocol == nil || value.Leader == nil {
+		return err
 	}
 	g.state, g.protocol, g.leaderID = stateStable, *value.Protocol, *value.Leader
 	for _, stored := range value.Members {

@@ -51,7 +51,7 @@ func (g *group) planFallbacks(catalog *controller.Catalog) map[topicPartition]co
 }
 
 func (g *group) hasRestoredMembers(catalog *controller.Catalog) bool {
-	return len(g.members) > 0 && catalog.Restore.HasGroup(g.shard.logGroup) && catalog.Restore.HasTime(g.stateTime.UnixMilli())
+	return g.countMembers() > 0 && catalog.Restore.HasGroup(g.shard.logGroup) && catalog.Restore.HasTime(g.stateTime.UnixMilli())
 }
 
 // resetRestoredGroups replaces the members that come from a backup with fallback offsets. It runs before the shard is loaded.
@@ -79,7 +79,8 @@ func (s *shard) resetRestoredGroups() error {
 // writeReset changes memory before the write commits, because a failure repeats the load. It is one batch: only the
 // members' record has the subscriptions.
 func (g *group) writeReset(catalog *controller.Catalog) <-chan int16 {
-	fallbacks := g.planFallbacks(catalog)
+	fallbacks, tombstones := g.planFallbacks(catalog), g.encodeMemberTombstones()
+	g.dropConsumers()
 	for _, m := range g.members {
 		g.deleteMember(m)
 	}
@@ -94,7 +95,7 @@ func (g *group) writeReset(catalog *controller.Catalog) <-chan int16 {
 		g.setOffset(key, fallback, 0) // only evicted metadata needs the record's offset
 		records = append(records, encodeOffset(g.id, key, fallback))
 	}
-	return g.write(records, func(int16) {})
+	return g.write(append(records, tombstones...), func(int16) {})
 }
 
 // listExpiredFallbacks returns the fallback offsets that the members have had fallbackRetention to read.

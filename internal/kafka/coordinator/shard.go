@@ -149,6 +149,9 @@ func (s *shard) load() {
 		for _, m := range g.members {
 			m.renewSession(time.Now())
 		}
+		if g.consumers != nil {
+			g.consumers.finishLoad(time.Now())
+		}
 		g.removeIfUnused()
 	}
 	s.isLoaded = true
@@ -245,6 +248,9 @@ func (s *shard) expireGroups(now time.Time) {
 	for _, g := range s.groups {
 		if len(g.members)+len(g.invitedMembers) > 0 {
 			g.expireMembers(now)
+		}
+		if g.consumers != nil && g.state != stateDead {
+			g.consumers.handleTick(now)
 		}
 		g.removeIfUnused()
 	}

@@ -17,8 +17,15 @@ func (c *Coordinator) SyncGroup(ctx context.Context, request *kmsg.SyncGroupRequ
 		return &kmsg.SyncGroupResponse{ErrorCode: code}
 	}
 	responses := make(chan *kmsg.SyncGroupResponse, 1)
-	if code = s.groups[request.Group].loadAssignments(ctx); code == 0 {
-		code = s.groups[request.Group].sync(request, responses)
+	code = s.groups[request.Group].loadAssignments(ctx)
+	if g := s.groups[request.Group]; code == 0 && g.usesConsumerProtocol() {
+		response := g.consumers.handleClassicSync(request)
+		if code := s.commitAndUnlock(ctx, g, response.ErrorCode); code != response.ErrorCode {
+			return &kmsg.SyncGroupResponse{ErrorCode: code}
+		}
+		return response
+	} else if code == 0 {
+		code = g.sync(request, responses)
 	}
 	s.mutex.Unlock()
 	if code != 0 {

@@ -1,0 +1,189 @@
+package kafka
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/node"
+)
+
+// protocolConsumer drives the consumer protocol of testGroup by hand. Its generation is its epoch.
+type protocolConsumer struct {
+	*consumer
+	regex *string
+	owned []kmsg.ConsumerGroupHeartbeatRequestTopic
+}
+
+func (h *harness) newProtocolConsumer(memberID string) *protocolConsumer {
+	c := &protocolConsumer{consumer: h.newConsumer()}
+	c.memberID, c.generation = memberID, 0
+	return c
+}
+
+func (c *protocolConsumer) newHeartbeat() *kmsg.ConsumerGroupHeartbeatRequest {
+	return &kmsg.ConsumerGroupHeartbeatRequest{
+		Version: 1, Group: testGroup, MemberID: c.memberID, MemberEpoch: c.generation, InstanceID: c.instanceID,
+		RebalanceTimeoutMillis: c.rebalanceTimeoutMillis, SubscribedTopicNames: []string{testTopic}, SubscribedTopicRegex: c.regex,
+		Topics: append([]kmsg.ConsumerGroupHeartbeatRequestTopic{}, c.owned...),
+	}
+}
+
+// exchangeHeartbeat sends every field, and takes over the response's assignment.
+func (c *protocolConsumer) exchangeHeartbeat() int16 {
+	response := exchange[*kmsg.ConsumerGroupHeartbeatResponse](c.client, c.newHeartbeat())
+	if response.ErrorCode == 0 && response.Assignment != nil {
+		c.generation, c.owned = response.MemberEpoch, nil
+		for _, topic := range response.Assignment.Topics {
+			c.owned = append(c.owned, kmsg.ConsumerGroupHeartbeatRequestTopic(topic))
+		}
+	}
+	return response.ErrorCode
+}
+
+func (c *protocolConsumer) listPartitions() (partitions []int32) {
+	for _, topic := range c.owned {
+		partitions = append(partitions, topic.Partitions...)
+	}
+	return partitions
+}
+
+func (c *protocolConsumer) waitForPartitions(partitionCount int) {
+	c.t.Helper()
+	for requireCode(c.t, nil, c.exchangeHeartbeat()); len(c.listPartitions()) != partitionCount; { // the connection's deadline ends the loop
+		requireCode(c.t, nil, c.exchangeHeartbeat())
+	}
+}
+
+func TestNoPartitionHasTwoOwnersDespiteLostResponsesFailedWritesAndElections(t *testing.T) {
+	t.Parallel()
+	h, random := startHarness(t), rand.New(rand.NewPCG(1, 2))
+	members := make([]*protocolConsumer, 4)
+	for index := range members {
+		members[index] = h.newProtocolConsumer(fmt.Sprint("member-", index))
+	}
+	for step := range 2000 {
+		switch m := members[random.IntN(len(members))]; random.IntN(20) {
+		case 0:
+			h.node.electLeader(1)
+		case 1:
+			h.node.setAppendHandler(func(request *node.AppendRequest) { request.Done(node.AppendResult{Err: node.ErrUnavailable}) })
+			m.exchangeHeartbeat()
+			h.node.setAppendHandler(nil)
+		case 2, 3:
+			exchange[*kmsg.ConsumerGroupHeartbeatResponse](m.client, m.newHeartbeat()) // the response is lost
+		case 4, 5:
+			m.generation, m.owned = -1, nil
+			m.exchangeHeartbeat()
+			m.generation = 0
+		default:
+			if code := m.exchangeHeartbeat(); code != kerr.CoordinatorNotAvailable.Code {
+				requireCode(t, nil, code)
+			}
+		}
+		var owned []int32
+		for _, m := range members {
+			owned = append(owned, m.listPartitions()...)
+		}
+		slices.Sort(owned)
+		require.Equal(t, slices.Compact(slices.Clone(owned)), owned, "step %d", step)
+	}
+	for ownerCount := 0; ownerCount != 3; {
+		ownerCount = 0
+		for _, m := range members {
+			if m.exchangeHeartbeat(); len(m.listPartitions()) == 1 {
+				ownerCount++
+			}
+		}
+	}
+}
+
+func TestConsumerAssignmentIsNotAnnouncedWithoutItsWrite(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t)
+	c := h.newProtocolConsumer("a")
+	h.node.setAppendHandler(func(request *node.AppendRequest) { request.Done(node.AppendResult{Err: node.ErrUnavailable}) })
+	requireCode(t, kerr.CoordinatorNotAvailable, c.exchangeHeartbeat())
+	requireCode(t, kerr.CoordinatorNotAvailable, c.exchangeHeartbeat())
+}
+
+func TestCommitWithEarlierEpochIsRefusedOnlyAfterARelease(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t)
+	first, second := h.newProtocolConsumer("a"), h.newProtocolConsumer("b")
+	first.waitForPartitions(3)
+	beforeRelease := *first.consumer
+	second.waitForPartitions(0)
+	first.waitForPartitions(2)
+	requireCode(t, nil, beforeRelease.commit(1))
+	first.waitForPartitions(2)
+	requireCode(t, kerr.StaleMemberEpoch, beforeRelease.commit(2))
+	afterRelease := *first.consumer
+	requireCode(t, nil, second.leave())
+	first.waitForPartitions(3)
+	require.Greater(t, first.generation, afterRelease.generation)
+	requireCode(t, nil, afterRelease.commit(3))
+	requireCode(t, kerr.UnknownMemberID, second.commit(4))
+}
+
+func TestMemberThatDoesNotReleaseIsRemoved(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t)
+	first, second := h.newProtocolConsumer("a"), h.newProtocolConsumer("b")
+	first.rebalanceTimeoutMillis = 1
+	first.waitForPartitions(3)
+	second.waitForPartitions(0)
+	first.waitForPartitions(2)
+	second.waitForPartitions(3)
+	requireCode(t, kerr.UnknownMemberID, first.exchangeHeartbeat())
+}
+
+func TestStaticConsumerKeepsItsPartitionsAcrossRestartAndElection(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t)
+	old, successor := h.newProtocolConsumer("old"), h.newProtocolConsumer("successor")
+	old.instanceID, successor.instanceID = new("instance"), new("instance")
+	old.waitForPartitions(3)
+	epoch := old.generation
+	requireCode(t, kerr.UnreleasedInstanceID, successor.exchangeHeartbeat())
+	old.generation = -2
+	requireCode(t, nil, old.exchangeHeartbeat())
+	h.node.electLeader(1)
+	successor.waitForPartitions(3)
+	require.Equal(t, epoch, successor.generation)
+	h.node.electLeader(1)
+	old.generation = epoch
+	requireCode(t, kerr.FencedInstanceID, old.exchangeHeartbeat())
+}
+
+func TestRegexSubscriptionFollowsTopics(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t)
+	c := h.newProtocolConsumer("a")
+	c.regex = new("(")
+	requireCode(t, kerr.InvalidRegularExpression, c.exchangeHeartbeat())
+	c.regex = new("orders|orders-.*|__.*")
+	c.waitForPartitions(3)
+	h.createTopic("old-orders", 7, nil)
+	h.createTopic("orders-eu", 2, nil)
+	c.waitForPartitions(5)
+}
+
+func TestConsumerOfARecreatedTopicReleasesItBeforeItCommits(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t)
+	c := h.newProtocolConsumer("a")
+	c.waitForPartitions(3)
+	h.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: testTopic}})
+	h.createTopic(testTopic, 2, nil)
+	c.waitForPartitions(0)
+	requireCode(t, kerr.UnknownTopicOrPartition, c.commit(100))
+	c.waitForPartitions(2)
+	requireCode(t, nil, c.commit(1))
+}

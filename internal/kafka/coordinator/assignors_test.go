@@ -1,0 +1,92 @@
+package coordinator
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func buildTopics(topicCount int, getPartitionCount func() int) (topics []assignedTopic, indexes []int) {
+	for index := range topicCount {
+		topics, indexes = append(topics, assignedTopic{topicID{byte(index), byte(index >> 8)}, getPartitionCount()}), append(indexes, index)
+	}
+	return topics, indexes
+}
+
+func countPartitions(a assignment) int { return len(slices.Collect(a.iteratePartitions())) }
+
+func TestAssignorsCoverEachPartitionOnceAndUniformBalances(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		topics, indexes := buildTopics(1+random.IntN(6), func() int { return 1 + random.IntN(20) })
+		var subscribers []subscriber
+		for range 8 {
+			subscribers = append(subscribers, subscriber{topicIndexes: slices.DeleteFunc(slices.Clone(indexes), func(int) bool { return random.IntN(3) == 0 })})
+			for name, assign := range assignors {
+				targets := assign(topics, subscribers)
+				for topicIndex, topic := range topics {
+					var assigned []int32
+					var loads, ownerLoads []int
+					for index, target := range targets {
+						if !slices.Contains(subscribers[index].topicIndexes, topicIndex) {
+							require.Empty(t, target[topic.id], "seed %d", seed)
+						} else if loads = append(loads, countPartitions(target)); len(target[topic.id]) > 0 {
+							assigned, ownerLoads = append(assigned, target[topic.id]...), append(ownerLoads, countPartitions(target))
+						}
+					}
+					if slices.Sort(assigned); len(loads) > 0 {
+						require.Len(t, assigned, topic.partitionCount, "seed %d", seed)
+						require.Len(t, slices.Compact(assigned), topic.partitionCount, "seed %d", seed)
+						require.True(t, name != defaultAssignor || slices.Max(ownerLoads) <= slices.Min(loads)+1, "seed %d", seed)
+					}
+				}
+				for index := range subscribers {
+					if name == defaultAssignor {
+						subscribers[index].previous = targets[index]
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestUniformAssignorMovesOnlyTheNewMembersShare(t *testing.T) {
+	t.Parallel()
+	topics, indexes := buildTopics(7, func() int { return 13 })
+	var subscribers []subscriber
+	for memberCount := 1; memberCount <= 100; memberCount++ {
+		subscribers = append(subscribers, subscriber{topicIndexes: indexes})
+		movedCount := 0
+		for index, target := range assignUniformly(topics, subscribers) {
+			movedCount += countPartitions(target.getDifference(subscribers[index].previous))
+			subscribers[index].previous = target
+		}
+		require.Equal(t, 7*13/memberCount, movedCount)
+	}
+}
+
+func TestRangeAssignorCopartitions(t *testing.T) {
+	t.Parallel()
+	topics, indexes := buildTopics(2, func() int { return 5 })
+	require.Equal(t, []assignment{{topics[0].id: {0, 1, 2}, topics[1].id: {0, 1, 2}}, {topics[0].id: {3, 4}, topics[1].id: {3, 4}}},
+		assignRanges(topics, []subscriber{{topicIndexes: indexes}, {topicIndexes: indexes}}))
+}
+
+// BenchmarkAssignors assigns 20,000 partitions of 100 topics after the 5,000th member has joined.
+func BenchmarkAssignors(b *testing.B) {
+	topics, indexes := buildTopics(100, func() int { return 200 })
+	for name, assign := range assignors {
+		subscribers := slices.Repeat([]subscriber{{topicIndexes: indexes}}, maxMemberCount)
+		for index, target := range assign(topics, subscribers[:maxMemberCount-1]) {
+			subscribers[index].previous = target
+		}
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				assign(topics, subscribers)
+			}
+		})
+	}
+}
