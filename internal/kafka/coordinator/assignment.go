@@ -109,7 +109,7 @@ func findLiveTopic(catalog *controller.Catalog, id topicID) *controller.Topic {
 
 // findLiveTopicByName is findLiveTopic for a name.
 func findLiveTopicByName(catalog *controller.Catalog, name string) *controller.Topic {
-	if topic := catalog.Topics[name]; topic != nil && !(committedOffset{logGroup: topic.Groups[0]}).isOrphaned(catalog) {
+	if topic := catalog.Topics[name]; topic != nil && !topic.IsHidden() {
 		return topic
 	}
 	return nil

@@ -75,10 +75,10 @@ func (g *group) downgradeIfEmpty() {
 
 func (c *consumerMembership) handleClassicJoin(request *kmsg.JoinGroupRequest, client Client) *kmsg.JoinGroupResponse {
 	g, now := c.group, time.Now()
-	if c.isDowngrading || len(c.members) == 0 || !g.shard.node.IsCatalogCurrent() {
+	if c.isDowngrading || len(c.members) == 0 || !g.partition.node.IsCatalogCurrent() {
 		return RefuseJoin(kerr.CoordinatorLoadInProgress.Code, request.MemberID)
 	}
-	settings, owned, isValid := parseClassicProtocols(g.shard.node.GetCatalog(), request.Protocols, 0)
+	settings, owned, isValid := parseClassicProtocols(g.partition.node.GetCatalog(), request.Protocols, 0)
 	m, code := c.identifyClassicJoiner(request)
 	if code != 0 {
 		return RefuseJoin(code, request.MemberID)
@@ -148,12 +148,12 @@ func (c *consumerMembership) handleClassicSync(request *kmsg.SyncGroupRequest) *
 		return &kmsg.SyncGroupResponse{ErrorCode: code}
 	}
 	return &kmsg.SyncGroupResponse{
-		ProtocolType: new(consumerProtocolType), Protocol: request.Protocol, MemberAssignment: m.Assigned.encodeClassic(c.group.shard.node.GetCatalog()),
+		ProtocolType: new(consumerProtocolType), Protocol: request.Protocol, MemberAssignment: m.Assigned.encodeClassic(c.group.partition.node.GetCatalog()),
 	}
 }
 
 func (c *consumerMembership) handleClassicHeartbeat(request *kmsg.HeartbeatRequest) int16 {
-	n := c.group.shard.node
+	n := c.group.partition.node
 	m, code := c.findClassicMember(request.MemberID, request.InstanceID, request.Generation)
 	switch {
 	case code != 0 || c.isDowngrading:

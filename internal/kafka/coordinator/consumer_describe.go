@@ -16,12 +16,12 @@ const (
 // DescribeConsumerGroup reports a classic consumer group as not found, like Kafka. Clients then send DescribeGroups.
 func (c *Coordinator) DescribeConsumerGroup(ctx context.Context, groupID string) kmsg.ConsumerGroupDescribeResponseGroup {
 	description := kmsg.ConsumerGroupDescribeResponseGroup{Group: groupID}
-	s, code := c.lockShard(ctx, groupID)
+	p, code := c.lockPartition(ctx, groupID)
 	if description.ErrorCode = code; code != 0 {
 		return description
 	}
-	defer s.mutex.Unlock()
-	g, code := s.findGroup(ctx, groupID)
+	defer p.mutex.Unlock()
+	g, code := p.findGroup(ctx, groupID)
 	if code == 0 && g.consumers == nil {
 		code, description.ErrorMessage = kerr.GroupIDNotFound.Code, new("the consumer group uses the classic protocol")
 	}
@@ -52,7 +52,7 @@ func (c *consumerMembership) describeAsClassic() kmsg.DescribeGroupsResponseGrou
 	if description.State != string(c.group.state) {
 		description.State = string(stateCompleting)
 	}
-	catalog := c.group.shard.node.GetCatalog()
+	catalog := c.group.partition.node.GetCatalog()
 	for _, m := range c.listMembers() {
 		description.Members = append(description.Members, kmsg.DescribeGroupsResponseGroupMember{
 			MemberID: m.id, InstanceID: m.InstanceID, ClientID: m.ClientID, ClientHost: m.ClientHost,

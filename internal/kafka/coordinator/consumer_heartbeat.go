@@ -29,17 +29,17 @@ func (c *Coordinator) HandleConsumerHeartbeat(
 	if refusal := validateConsumerHeartbeat(request); refusal != nil {
 		return refusal
 	}
-	s, code := c.lockShard(ctx, request.Group)
+	p, code := c.lockPartition(ctx, request.Group)
 	if code != 0 {
 		return RefuseConsumerHeartbeat(code, "")
 	}
-	g := s.ensureGroup(request.Group)
+	g := p.ensureGroup(request.Group)
 	response := g.prepareConsumerProtocol(ctx, request.MemberEpoch == joinEpoch)
 	if response == nil {
 		response = g.consumers.handleHeartbeat(request, client, mayDescribe)
 	}
 	g.removeIfUnused()
-	if code := s.commitAndUnlock(ctx, g, response.ErrorCode); code != response.ErrorCode {
+	if code := p.commitAndUnlock(ctx, g, response.ErrorCode); code != response.ErrorCode {
 		return RefuseConsumerHeartbeat(code, "") // the member's retry has all fields, and so gets the assignment again
 	}
 	return response
@@ -81,7 +81,7 @@ func (g *group) prepareConsumerProtocol(ctx context.Context, isJoin bool) *kmsg.
 	if _, code := g.loadSubscriptions(ctx); code != 0 {
 		return RefuseConsumerHeartbeat(code, "")
 	}
-	switch n := g.shard.node; {
+	switch n := g.partition.node; {
 	case g.state == stateDead || g.consumers != nil && g.consumers.isDowngrading || isJoin && !n.IsCatalogCurrent():
 		return RefuseConsumerHeartbeat(kerr.CoordinatorLoadInProgress.Code, "")
 	case g.consumers != nil:
@@ -202,7 +202,7 @@ func (c *consumerMembership) applySettings(
 	if request.SubscribedTopicNames != nil {
 		settings.Topics = sortNames(append([]string(nil), request.SubscribedTopicNames...))
 	}
-	n := c.group.shard.node
+	n := c.group.partition.node
 	catalog, resolvedCatalog := n.GetCatalog(), m.resolvedCatalog
 	settings.Regex = *cmp.Or(request.SubscribedTopicRegex, &settings.Regex)
 	if settings.Regex == "" {

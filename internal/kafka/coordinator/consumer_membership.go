@@ -149,7 +149,7 @@ func (c *consumerMembership) updateMember(m *consumerMember, memberID string, se
 	if !isNew && m.id == memberID && m.isEqual(&settings) {
 		return 0
 	}
-	addedBytes, catalog := settings.countBytes()-m.chargedBytes, c.group.shard.node.GetCatalog()
+	addedBytes, catalog := settings.countBytes()-m.chargedBytes, c.group.partition.node.GetCatalog()
 	for _, name := range settings.listTopics() {
 		if topic := findLiveTopicByName(catalog, name); topic != nil && c.subscriberCounts[name] == 0 {
 			addedBytes += len(topic.Groups) * partitionOverheadBytes

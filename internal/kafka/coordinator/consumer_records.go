@@ -93,13 +93,13 @@ func (g *group) encodeMemberTombstones() (records []batch.Record) {
 	return records
 }
 
-func (s *shard) replayMember(record *batch.Record) error {
+func (p *offsetsPartition) replayMember(record *batch.Record) error {
 	reader := kbin.Reader{Src: record.Key[2:]}
 	groupID, memberID := reader.String(), reader.String()
 	if err := reader.Complete(); err != nil {
 		return err
 	}
-	g := s.ensureGroup(groupID)
+	g := p.ensureGroup(groupID)
 	if g.consumers != nil && g.consumers.members[memberID] != nil {
 		g.consumers.unindexMember(g.consumers.members[memberID])
 	}
@@ -195,7 +195,7 @@ func (c *consumerMembership) flushState() {
 
 // commitAndUnlock releases the mutex, and returns code once the state of a consumer group is committed, or another
 // error code. It only confirms a refusal if g is nil or classic.
-func (s *shard) commitAndUnlock(ctx context.Context, g *group, code int16) int16 {
+func (p *offsetsPartition) commitAndUnlock(ctx context.Context, g *group, code int16) int16 {
 	var codes chan int16
 	if g != nil && g.consumers != nil && !g.consumers.isCommitted() {
 		c := g.consumers
@@ -207,11 +207,11 @@ func (s *shard) commitAndUnlock(ctx context.Context, g *group, code int16) int16
 		}
 		c.flushState()
 	}
-	s.mutex.Unlock()
+	p.mutex.Unlock()
 	if codes != nil {
-		if writeCode := s.awaitWrite(ctx, codes); writeCode != 0 {
+		if writeCode := p.awaitWrite(ctx, codes); writeCode != 0 {
 			return writeCode
 		}
 	}
-	return s.confirmRefusal(ctx, code)
+	return p.confirmRefusal(ctx, code)
 }

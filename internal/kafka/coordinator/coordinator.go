@@ -1,7 +1,7 @@
 // Package coordinator implements Kafka's consumer groups: their offsets, also in transactions, and their membership
 // under the classic protocol (classicMembership) or the consumer protocol (consumerMembership).
 //
-// Each log group of controller.OffsetsTopic is a shard. The node that leads it coordinates the consumer
+// Each log group of controller.OffsetsTopic is an offsets partition. The node that leads it coordinates the consumer
 // groups that hash to it, from a copy in memory that is valid for one term. Writes are fenced by that term
 // and change the copy only after they commit; reads of offsets first confirm the term with a majority.
 package coordinator
@@ -24,14 +24,14 @@ import (
 )
 
 const (
-	shardCount = 16
-	// offsetsRetainBytes keeps a shard's log, which a new coordinator reads whole, short.
+	offsetsPartitionCount = 16
+	// offsetsRetainBytes keeps an offsets partition's log, which a new coordinator reads whole, short.
 	offsetsRetainBytes = "1048576"
 
-	// maxShardBytes bounds the memory of one shard's consumer groups, members and offsets.
-	maxShardBytes = 64 << 20
-	// guaranteedShardBytes replaces it while the memory of the process is exhausted.
-	guaranteedShardBytes = 8 << 20
+	// maxPartitionBytes bounds the memory of one offsets partition's consumer groups, members and offsets.
+	maxPartitionBytes = 64 << 20
+	// guaranteedPartitionBytes replaces it while the memory of the process is exhausted.
+	guaranteedPartitionBytes = 8 << 20
 	// rebalanceReserveBytes above either bound are for the members of consumer groups that have offsets or members.
 	rebalanceReserveBytes = 4 << 20
 	// maxGroupBytes bounds one consumer group, so that its state or its tombstones fit in one batch.
@@ -55,9 +55,9 @@ const (
 	requestTimeout = 5 * time.Second
 	tickInterval   = 100 * time.Millisecond
 	sweepInterval  = time.Minute
-	// urgentSweepInterval applies while a shard is short of memory.
+	// urgentSweepInterval applies while an offsets partition is short of memory.
 	urgentSweepInterval = time.Second
-	// maxSweepWriteCount bounds the deletions that one shard starts per tick.
+	// maxSweepWriteCount bounds the deletions that one offsets partition starts per tick.
 	maxSweepWriteCount = 1024
 )
 
@@ -79,7 +79,7 @@ type Node interface {
 	Execute(command controller.Command, timeout time.Duration, done func(error))
 }
 
-// Coordinator serves the consumer groups of the shards that its node leads. It is safe for concurrent use.
+// Coordinator serves the consumer groups of the offsets partitions that its node leads. It is safe for concurrent use.
 type Coordinator struct {
 	writeOrder writeOrder
 
@@ -89,8 +89,8 @@ type Coordinator struct {
 	creation chan struct{}
 
 	mutex        sync.Mutex
-	shards       map[ids.Group]*shard
-	closedWrites map[ids.Group]termWrites // of each log group's last closed shard
+	partitions   map[ids.Group]*offsetsPartition
+	closedWrites map[ids.Group]termWrites // of each log group's last closed offsets partition
 	isClosed     bool
 }
 
@@ -98,7 +98,7 @@ type Coordinator struct {
 func New(n Node, logger *slog.Logger) *Coordinator {
 	return &Coordinator{
 		node: n, logger: logger, creation: make(chan struct{}, 1),
-		shards: map[ids.Group]*shard{}, closedWrites: map[ids.Group]termWrites{},
+		partitions: map[ids.Group]*offsetsPartition{}, closedWrites: map[ids.Group]termWrites{},
 	}
 }
 
@@ -109,46 +109,46 @@ func (c *Coordinator) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
-			for _, s := range c.listLedShards() {
-				s.expireGroups(time.Now())
+			for _, p := range c.listLedPartitions() {
+				p.expireGroups(time.Now())
 			}
 		case <-ctx.Done():
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.isClosed = true
-			for _, s := range c.shards {
-				s.close()
+			for _, p := range c.partitions {
+				p.close()
 			}
 			return
 		}
 	}
 }
 
-func (c *Coordinator) listLedShards() []*shard {
-	var shards []*shard
+func (c *Coordinator) listLedPartitions() []*offsetsPartition {
+	var partitions []*offsetsPartition
 	if topic := c.node.GetCatalog().Topics[controller.OffsetsTopic]; topic != nil {
 		for _, logGroup := range topic.Groups {
-			if s := c.ensureShard(logGroup); s != nil {
-				shards = append(shards, s)
+			if p := c.ensurePartition(logGroup); p != nil {
+				partitions = append(partitions, p)
 			}
 		}
 	}
-	return shards
+	return partitions
 }
 
-// ensureShard returns the shard of the current term, which may be loading, or nil if another node leads.
-func (c *Coordinator) ensureShard(logGroup ids.Group) *shard {
+// ensurePartition returns the offsets partition of the current term, which may be loading, or nil if another node leads.
+func (c *Coordinator) ensurePartition(logGroup ids.Group) *offsetsPartition {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	view := c.node.GetGroupView(logGroup)
 	isLeader := view.Leader == c.node.GetID() && !c.isClosed
-	if s := c.shards[logGroup]; s != nil {
-		if isLeader && s.term == view.Term && s.ctx.Err() == nil {
-			return s
+	if p := c.partitions[logGroup]; p != nil {
+		if isLeader && p.term == view.Term && p.ctx.Err() == nil {
+			return p
 		}
-		s.close()
-		c.closedWrites[logGroup] = s.termWrites
-		delete(c.shards, logGroup)
+		p.close()
+		c.closedWrites[logGroup] = p.termWrites
+		delete(c.partitions, logGroup)
 	}
 	if !isLeader {
 		return nil
@@ -157,10 +157,10 @@ func (c *Coordinator) ensureShard(logGroup ids.Group) *shard {
 	if !exists || writes.term != view.Term {
 		writes = newTermWrites(view.Term)
 	}
-	s := newShard(c.node, c.logger, logGroup, writes)
-	c.shards[logGroup] = s
-	go s.load()
-	return s
+	p := newPartition(c.node, c.logger, logGroup, writes)
+	c.partitions[logGroup] = p
+	go p.load()
+	return p
 }
 
 func chooseLogGroup(topic *controller.Topic, groupID string) ids.Group {
@@ -171,8 +171,8 @@ func chooseLogGroup(topic *controller.Topic, groupID string) ids.Group {
 
 func isValidGroupID(groupID string) bool { return groupID != "" && len(groupID) <= maxNameBytes }
 
-// lockShard returns the loaded shard of a consumer group with its mutex held, or an error code.
-func (c *Coordinator) lockShard(ctx context.Context, groupID string) (*shard, int16) {
+// lockPartition returns the loaded offsets partition of a consumer group with its mutex held, or an error code.
+func (c *Coordinator) lockPartition(ctx context.Context, groupID string) (*offsetsPartition, int16) {
 	if !isValidGroupID(groupID) {
 		return nil, kerr.InvalidGroupID.Code
 	}
@@ -180,11 +180,11 @@ func (c *Coordinator) lockShard(ctx context.Context, groupID string) (*shard, in
 	if topic == nil {
 		return nil, kerr.NotCoordinator.Code
 	}
-	s := c.ensureShard(chooseLogGroup(topic, groupID))
-	if s == nil {
+	p := c.ensurePartition(chooseLogGroup(topic, groupID))
+	if p == nil {
 		return nil, kerr.NotCoordinator.Code
 	}
-	return s, s.lockWhenLoaded(ctx)
+	return p, p.lockWhenLoaded(ctx)
 }
 
 // FindNode returns the node that coordinates a consumer group, or ids.NoNode if none does by the end of a
@@ -220,7 +220,7 @@ func (c *Coordinator) createOffsetsTopic(ctx context.Context) error {
 	}
 	command := controller.Command{CreateTopic: &controller.CreateTopic{
 		Name:         controller.OffsetsTopic,
-		GroupCount:   shardCount,
+		GroupCount:   offsetsPartitionCount,
 		ReplicaCount: -1,
 		Config:       map[string]string{controller.CleanupPolicySetting: "compact", controller.CompactionRetainBytesSetting: offsetsRetainBytes},
 		IsInternal:   true,
@@ -238,17 +238,17 @@ func (c *Coordinator) createOffsetsTopic(ctx context.Context) error {
 // VisitCommittedOffsets visits the offsets that this node holds in memory, without confirming its terms.
 func (c *Coordinator) VisitCommittedOffsets(visit func(groupID, topic string, partition int32, offset int64)) {
 	catalog := c.node.GetCatalog()
-	for _, s := range c.listLedShards() {
-		s.mutex.Lock()
-		if s.isLoaded {
-			for _, groupID := range slices.Sorted(maps.Keys(s.groups)) {
-				for key, offset := range s.groups[groupID].offsets {
+	for _, p := range c.listLedPartitions() {
+		p.mutex.Lock()
+		if p.isLoaded {
+			for _, groupID := range slices.Sorted(maps.Keys(p.groups)) {
+				for key, offset := range p.groups[groupID].offsets {
 					if !offset.isFallback() && !offset.isOrphaned(catalog) {
 						visit(groupID, key.topic, key.partition, offset.offset)
 					}
 				}
 			}
 		}
-		s.mutex.Unlock()
+		p.mutex.Unlock()
 	}
 }

@@ -14,17 +14,17 @@ func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, isClosedB
 	if isClosedByClient() { // a commit of the client's next connection may precede write
 		return kerr.RequestTimedOut.Code
 	}
-	s, code := c.lockShard(ctx, groupID)
+	p, code := c.lockPartition(ctx, groupID)
 	if code != 0 {
 		return code
 	}
-	s.mutex.Unlock()
+	p.mutex.Unlock()
 	// The last member's departure may still be in flight.
-	if code := s.awaitEarlierWrites(ctx, write); code != 0 {
+	if code := p.awaitEarlierWrites(ctx, write); code != 0 {
 		return code
 	}
-	s.mutex.Lock()
-	g, code := s.findGroup(ctx, groupID)
+	p.mutex.Lock()
+	g, code := p.findGroup(ctx, groupID)
 	if code == 0 {
 		code = g.checkTopics(checkTopic)
 	}
@@ -36,17 +36,17 @@ func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, isClosedB
 		code = kerr.CoordinatorLoadInProgress.Code // retriable; the write may add offsets that need tombstones
 	default:
 		codes := g.writeDeletion()
-		s.mutex.Unlock()
+		p.mutex.Unlock()
 		write.release()
-		return s.awaitWrite(ctx, codes)
+		return p.awaitWrite(ctx, codes)
 	}
-	s.mutex.Unlock()
+	p.mutex.Unlock()
 	return code
 }
 
 // checkTopics returns the error code of an existing topic that has an offset and fails checkTopic, or 0.
 func (g *group) checkTopics(checkTopic TopicCheck) int16 {
-	catalog := g.shard.node.GetCatalog()
+	catalog := g.partition.node.GetCatalog()
 	for key, offset := range g.offsets {
 		if code := checkTopic(key.topic); code != 0 && !offset.isOrphaned(catalog) {
 			return code
@@ -56,11 +56,11 @@ func (g *group) checkTopics(checkTopic TopicCheck) int16 {
 }
 
 // findGroup returns an existing consumer group after confirming the term, or an error code.
-func (s *shard) findGroup(ctx context.Context, groupID string) (*group, int16) {
-	if code := s.relockAfterConfirming(ctx); code != 0 {
+func (p *offsetsPartition) findGroup(ctx context.Context, groupID string) (*group, int16) {
+	if code := p.relockAfterConfirming(ctx); code != 0 {
 		return nil, code
 	}
-	switch g := s.groups[groupID]; {
+	switch g := p.groups[groupID]; {
 	case g == nil:
 		return nil, kerr.GroupIDNotFound.Code
 	case g.state == stateDead:

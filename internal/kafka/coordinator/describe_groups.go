@@ -10,13 +10,13 @@ import (
 // DescribeGroup reports an unknown consumer group as "Dead", like Kafka.
 func (c *Coordinator) DescribeGroup(ctx context.Context, groupID string) kmsg.DescribeGroupsResponseGroup {
 	description := kmsg.DescribeGroupsResponseGroup{Group: groupID}
-	s, code := c.lockShard(ctx, groupID)
+	p, code := c.lockPartition(ctx, groupID)
 	if code != 0 {
 		description.ErrorCode = code
 		return description
 	}
-	defer s.mutex.Unlock()
-	g, code := s.findGroup(ctx, groupID)
+	defer p.mutex.Unlock()
+	g, code := p.findGroup(ctx, groupID)
 	if code == kerr.GroupIDNotFound.Code {
 		description.State = string(stateDead)
 		return description

@@ -10,17 +10,17 @@ import (
 )
 
 // sweepGroups starts a sweep if one is due, and continues it for up to maxSweepWriteCount deletions.
-func (s *shard) sweepGroups(now time.Time) {
+func (p *offsetsPartition) sweepGroups(now time.Time) {
 	interval := sweepInterval
-	if s.usedBytes > maxShardBytes/4 || s.usedBytes > guaranteedShardBytes/2 && memory.IsExhausted() {
+	if p.usedBytes > maxPartitionBytes/4 || p.usedBytes > guaranteedPartitionBytes/2 && memory.IsExhausted() {
 		interval = urgentSweepInterval
 	}
-	if len(s.sweepQueue) == 0 && now.Sub(s.sweepTime) > interval {
-		s.sweepTime, s.sweepQueue = now, slices.Collect(maps.Keys(s.groups))
+	if len(p.sweepQueue) == 0 && now.Sub(p.sweepTime) > interval {
+		p.sweepTime, p.sweepQueue = now, slices.Collect(maps.Keys(p.groups))
 	}
-	for writeCount := 0; writeCount < maxSweepWriteCount && len(s.sweepQueue) > 0; s.sweepQueue = s.sweepQueue[1:] {
+	for writeCount := 0; writeCount < maxSweepWriteCount && len(p.sweepQueue) > 0; p.sweepQueue = p.sweepQueue[1:] {
 		// A tombstone must not follow a commit that memory does not show yet.
-		if g := s.groups[s.sweepQueue[0]]; g != nil && g.pendingWriteCount == 0 {
+		if g := p.groups[p.sweepQueue[0]]; g != nil && g.pendingWriteCount == 0 {
 			g.expireOffsets(interval)
 			writeCount += g.pendingWriteCount
 		}
@@ -31,14 +31,14 @@ func (s *shard) sweepGroups(now time.Time) {
 // been slow. It is in the future, so that no release expires the group.
 var unknownTime = time.UnixMilli(math.MaxInt64)
 
-func (s *shard) isClockConfirmed() bool { return !s.node.GetClusterTime().IsZero() }
+func (p *offsetsPartition) isClockConfirmed() bool { return !p.node.GetClusterTime().IsZero() }
 
 // getStateTime dates a state. A group with members needs no unknownTime: it is dated again when the last one leaves.
-func (s *shard) getStateTime(state groupState) time.Time {
-	if state == stateEmpty && !s.isClockConfirmed() {
+func (p *offsetsPartition) getStateTime(state groupState) time.Time {
+	if state == stateEmpty && !p.isClockConfirmed() {
 		return unknownTime
 	}
-	return s.node.GetLatestClusterTime()
+	return p.node.GetLatestClusterTime()
 }
 
 // renewEmptyState records a use of a consumer group without members.
@@ -58,7 +58,7 @@ func (g *group) renewEmptyState() {
 // Uses are dated by the upper median of the nodes' clocks and aged by the lower, so one wrong clock deletes nothing
 // early. The end of a restore counts as a use, because no consumer could commit between it and the backup.
 func (g *group) expireOffsets(emptyRetention time.Duration) {
-	catalog := g.shard.node.GetCatalog()
+	catalog := g.partition.node.GetCatalog()
 	lastUse, retention := max(g.stateTime.UnixMilli(), catalog.Restore.FinishMillis), emptyRetention
 	var obsolete []topicPartition
 	for key, offset := range g.offsets {
@@ -69,9 +69,9 @@ func (g *group) expireOffsets(emptyRetention time.Duration) {
 	}
 	obsolete = append(obsolete, g.listExpiredFallbacks()...)
 	isUnused := g.state == stateEmpty && len(g.invitedMembers) == 0 && !catalog.Restore.IsRunning()
-	if isUnused && g.shard.node.GetClusterTime().Sub(time.UnixMilli(lastUse)) > retention {
+	if isUnused && g.partition.node.GetClusterTime().Sub(time.UnixMilli(lastUse)) > retention {
 		g.writeDeletion()
-	} else if isUnused && g.stateTime.Equal(unknownTime) && g.shard.isClockConfirmed() {
+	} else if isUnused && g.stateTime.Equal(unknownTime) && g.partition.isClockConfirmed() {
 		g.renewEmptyState()
 	} else if len(obsolete) > 0 {
 		g.writeOffsetDeletion(obsolete)

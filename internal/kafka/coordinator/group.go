@@ -21,7 +21,7 @@ const (
 
 const consumerProtocolType = "consumer"
 
-// What is charged against maxShardBytes for each item, besides its variable-length data.
+// What is charged against maxPartitionBytes for each item, besides its variable-length data.
 const (
 	groupOverheadBytes  = 2048
 	memberOverheadBytes = 1024
@@ -33,9 +33,9 @@ type Client struct {
 	ID, Host string
 }
 
-// group is a consumer group. Its shard's mutex guards it.
+// group is a consumer group. Its offsets partition's mutex guards it.
 type group struct {
-	shard        *shard
+	partition    *offsetsPartition
 	id           string
 	state        groupState
 	stateTime    time.Time
@@ -56,14 +56,14 @@ type group struct {
 	usedBytes            int
 }
 
-func (s *shard) ensureGroup(id string) *group {
-	g := s.groups[id]
+func (p *offsetsPartition) ensureGroup(id string) *group {
+	g := p.groups[id]
 	if g == nil {
 		g = &group{
-			shard: s, id: id, state: stateEmpty,
+			partition: p, id: id, state: stateEmpty,
 			offsets: map[topicPartition]committedOffset{}, classicMembership: newClassicMembership(),
 		}
-		s.groups[id] = g
+		p.groups[id] = g
 		g.addBytes(groupOverheadBytes)
 	}
 	return g
@@ -86,24 +86,24 @@ func (g *group) getStateName() string {
 
 // removeIfUnused drops a consumer group that has nothing in memory or in the log.
 func (g *group) removeIfUnused() {
-	if !g.isStored && g.countMembers()+len(g.invitedMembers)+len(g.offsets)+g.pendingWriteCount == 0 && g.shard.groups[g.id] == g {
+	if !g.isStored && g.countMembers()+len(g.invitedMembers)+len(g.offsets)+g.pendingWriteCount == 0 && g.partition.groups[g.id] == g {
 		g.addBytes(-g.usedBytes)
-		delete(g.shard.groups, g.id)
+		delete(g.partition.groups, g.id)
 	}
 }
 
 func (g *group) addBytes(byteCount int) {
 	g.usedBytes += byteCount
-	g.shard.usedBytes += byteCount
+	g.partition.usedBytes += byteCount
 }
 
-func (s *shard) hasRoom(byteCount int) bool {
-	totalBytes := s.usedBytes + byteCount
-	return totalBytes <= guaranteedShardBytes || totalBytes <= maxShardBytes && !memory.IsExhausted()
+func (p *offsetsPartition) hasRoom(byteCount int) bool {
+	totalBytes := p.usedBytes + byteCount
+	return totalBytes <= guaranteedPartitionBytes || totalBytes <= maxPartitionBytes && !memory.IsExhausted()
 }
 
 func (g *group) hasRoom(byteCount int) bool {
-	return byteCount <= 0 || g.usedBytes+byteCount <= maxGroupBytes && g.shard.hasRoom(byteCount)
+	return byteCount <= 0 || g.usedBytes+byteCount <= maxGroupBytes && g.partition.hasRoom(byteCount)
 }
 
 // checkMemberRoom returns 0 if the members may grow by byteCount, or an error code. GROUP_MAX_SIZE_REACHED ends a
@@ -114,7 +114,7 @@ func (g *group) checkMemberRoom(byteCount int) int16 {
 		return 0
 	case g.usedBytes+byteCount > maxGroupBytes || len(g.offsets)+g.countMembers() == 0:
 		return kerr.GroupMaxSizeReached.Code
-	case g.shard.hasRoom(byteCount - rebalanceReserveBytes):
+	case g.partition.hasRoom(byteCount - rebalanceReserveBytes):
 		return 0
 	}
 	return kerr.CoordinatorNotAvailable.Code

@@ -21,21 +21,21 @@ type partitionSetVersion struct {
 
 // Heartbeat renews a member's session, and returns an error code or 0.
 func (c *Coordinator) Heartbeat(ctx context.Context, request *kmsg.HeartbeatRequest) int16 {
-	s, code := c.lockShard(ctx, request.Group)
+	p, code := c.lockPartition(ctx, request.Group)
 	if code != 0 {
 		return code
 	}
-	code = s.renewMemberSession(ctx, request)
-	s.mutex.Unlock()
-	return s.confirmRefusal(ctx, code)
+	code = p.renewMemberSession(ctx, request)
+	p.mutex.Unlock()
+	return p.confirmRefusal(ctx, code)
 }
 
 // renewMemberSession requires the mutex, and may release it meanwhile.
-func (s *shard) renewMemberSession(ctx context.Context, request *kmsg.HeartbeatRequest) (code int16) {
-	g := s.groups[request.Group]
+func (p *offsetsPartition) renewMemberSession(ctx context.Context, request *kmsg.HeartbeatRequest) (code int16) {
+	g := p.groups[request.Group]
 	g.removeMemberOfDeletedTopic(request.MemberID)
 	if m, code := g.findCurrentMember(request.MemberID, request.InstanceID, request.Generation); code == 0 && g.isPassiveLeader(m) {
-		if g.checkAddedPartitions(ctx, m); s.ctx.Err() != nil {
+		if g.checkAddedPartitions(ctx, m); p.ctx.Err() != nil {
 			return kerr.NotCoordinator.Code
 		}
 	}
@@ -56,7 +56,7 @@ func (g *group) isPassiveLeader(m *member) bool {
 
 // checkAddedPartitions starts the rebalance that a passive leader would not request. It may release the mutex meanwhile.
 func (g *group) checkAddedPartitions(ctx context.Context, leader *member) {
-	catalog := g.shard.node.GetCatalog()
+	catalog := g.partition.node.GetCatalog()
 	current := partitionSetVersion{catalog.NextGroup, len(catalog.Groups)}
 	if leader.checkedPartitions == current {
 		return

@@ -14,20 +14,20 @@ import (
 	"pacelog/internal/ids"
 )
 
-// InspectShard describes the consumer group called name in a shard, or all of them if name is empty. It leaves log
-// ends and lag unset, and does not confirm the term. isLoaded is false unless this node holds the shard in memory.
+// InspectShard describes the consumer group called name in an offsets partition, or all of them if name is empty. It leaves log
+// ends and lag unset, and does not confirm the term. isLoaded is false unless this node holds the offsets partition in memory.
 func (c *Coordinator) InspectShard(logGroup ids.Group, name string) (groups []api.ConsumerGroupDetail, isLoaded bool) {
-	s := c.ensureShard(logGroup)
-	if s == nil {
+	p := c.ensurePartition(logGroup)
+	if p == nil {
 		return nil, false
 	}
 	catalog := c.node.GetCatalog()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isLoaded {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isLoaded {
 		return nil, false
 	}
-	for _, g := range s.groups {
+	for _, g := range p.groups {
 		if name == "" || g.id == name {
 			groups = append(groups, g.buildDetail(catalog))
 		}
@@ -37,7 +37,7 @@ func (c *Coordinator) InspectShard(logGroup ids.Group, name string) (groups []ap
 
 func (g *group) buildDetail(catalog *controller.Catalog) api.ConsumerGroupDetail {
 	detail := api.ConsumerGroupDetail{Members: []api.ConsumerMember{}, ConsumerGroup: api.ConsumerGroup{
-		Name: g.id, State: g.getStateName(), Coordinator: g.shard.node.GetID(), MemberCount: g.countMembers(),
+		Name: g.id, State: g.getStateName(), Coordinator: g.partition.node.GetID(), MemberCount: g.countMembers(),
 	}}
 	partitions := map[ids.Group]api.ConsumerPartition{}
 	for _, m := range g.listMembers() {

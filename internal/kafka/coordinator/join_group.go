@@ -22,14 +22,14 @@ func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequ
 	if code := validateJoin(request); code != 0 {
 		return RefuseJoin(code, request.MemberID)
 	}
-	s, code := c.lockShard(ctx, request.Group)
+	p, code := c.lockPartition(ctx, request.Group)
 	if code != 0 {
 		return RefuseJoin(code, request.MemberID)
 	}
 	responses := make(chan *kmsg.JoinGroupResponse, 1)
-	g := s.ensureGroup(request.Group)
+	g := p.ensureGroup(request.Group)
 	if _, code := g.loadSubscriptions(ctx); code != 0 {
-		s.mutex.Unlock()
+		p.mutex.Unlock()
 		return RefuseJoin(code, request.MemberID)
 	}
 	g.downgradeIfEmpty()
@@ -37,7 +37,7 @@ func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequ
 		responses <- RefuseJoin(kerr.CoordinatorNotAvailable.Code, "")
 	} else if g.usesConsumerProtocol() {
 		response := g.consumers.handleClassicJoin(request, client)
-		if code := s.commitAndUnlock(ctx, g, response.ErrorCode); code != response.ErrorCode {
+		if code := p.commitAndUnlock(ctx, g, response.ErrorCode); code != response.ErrorCode {
 			return RefuseJoin(code, request.MemberID)
 		}
 		return response
@@ -45,11 +45,11 @@ func (c *Coordinator) JoinGroup(ctx context.Context, request *kmsg.JoinGroupRequ
 		responses <- response
 	}
 	g.removeIfUnused()
-	s.mutex.Unlock()
+	p.mutex.Unlock()
 	memberID := request.MemberID
 	releaseRequest()
-	if response, isDone := await(ctx, s, responses); isDone {
-		if code := s.confirmRefusal(ctx, response.ErrorCode); code != response.ErrorCode {
+	if response, isDone := await(ctx, p, responses); isDone {
+		if code := p.confirmRefusal(ctx, response.ErrorCode); code != response.ErrorCode {
 			return RefuseJoin(code, memberID)
 		}
 		return response
@@ -107,7 +107,7 @@ func (g *group) join(request *kmsg.JoinGroupRequest, client Client, responses ch
 	isRestart := !isNew && m.id != memberID
 	if isNew {
 		g.deleteInvitation(memberID)
-		m = &member{id: memberID, instanceID: request.InstanceID, checkedGroupEnd: g.shard.node.GetCatalog().NextGroup}
+		m = &member{id: memberID, instanceID: request.InstanceID, checkedGroupEnd: g.partition.node.GetCatalog().NextGroup}
 		if g.state == stateEmpty || now.Before(g.joinDelay) {
 			g.joinDelay = now.Add(initialRebalanceDelay)
 		}

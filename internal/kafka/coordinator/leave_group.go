@@ -10,22 +10,22 @@ import (
 
 // LeaveGroup removes members. An administrator may name a static member by its instance ID alone.
 func (c *Coordinator) LeaveGroup(ctx context.Context, request *kmsg.LeaveGroupRequest) *kmsg.LeaveGroupResponse {
-	s, code := c.lockShard(ctx, request.Group)
+	p, code := c.lockPartition(ctx, request.Group)
 	if code != 0 {
 		return &kmsg.LeaveGroupResponse{ErrorCode: code}
 	}
-	g := s.groups[request.Group]
+	g := p.groups[request.Group]
 	if g.usesConsumerProtocol() && g.consumers.isDowngrading {
-		s.mutex.Unlock()
+		p.mutex.Unlock()
 		return &kmsg.LeaveGroupResponse{ErrorCode: kerr.CoordinatorLoadInProgress.Code}
 	}
-	response := s.removeLeavingMembers(request)
-	if code := s.commitAndUnlock(ctx, g, 0); code != 0 {
+	response := p.removeLeavingMembers(request)
+	if code := p.commitAndUnlock(ctx, g, 0); code != 0 {
 		return &kmsg.LeaveGroupResponse{ErrorCode: code}
 	}
 	for _, result := range response.Members {
 		if isMembershipRefusal(result.ErrorCode) {
-			if code := s.confirmRefusal(ctx, result.ErrorCode); code != result.ErrorCode {
+			if code := p.confirmRefusal(ctx, result.ErrorCode); code != result.ErrorCode {
 				return &kmsg.LeaveGroupResponse{ErrorCode: code}
 			}
 			break // one confirmation covers all members
@@ -35,12 +35,12 @@ func (c *Coordinator) LeaveGroup(ctx context.Context, request *kmsg.LeaveGroupRe
 }
 
 // removeLeavingMembers requires the mutex.
-func (s *shard) removeLeavingMembers(request *kmsg.LeaveGroupRequest) *kmsg.LeaveGroupResponse {
+func (p *offsetsPartition) removeLeavingMembers(request *kmsg.LeaveGroupRequest) *kmsg.LeaveGroupResponse {
 	leaving := request.Members
 	if request.Version < 3 {
 		leaving = []kmsg.LeaveGroupRequestMember{{MemberID: request.MemberID}}
 	}
-	g, response, hasChanged := s.groups[request.Group], &kmsg.LeaveGroupResponse{}, false
+	g, response, hasChanged := p.groups[request.Group], &kmsg.LeaveGroupResponse{}, false
 	for _, requested := range leaving {
 		memberID := requested.MemberID
 		if g != nil && memberID == "" && requested.InstanceID != nil && g.staticMembers[*requested.InstanceID] != nil {

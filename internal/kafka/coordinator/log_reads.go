@@ -13,40 +13,40 @@ import (
 const loadReadBytes = 1 << 20
 
 // readLog replaces memory with the content of the log. Nothing else uses memory before isLoaded is set.
-func (s *shard) readLog() error {
-	if err := s.settleEarlierWrites(); err != nil {
+func (p *offsetsPartition) readLog() error {
+	if err := p.settleEarlierWrites(); err != nil {
 		return err
 	}
-	position, err := s.confirmTerm(s.ctx)
+	position, err := p.confirmTerm(p.ctx)
 	if err != nil {
 		return err
 	}
-	s.groups, s.usedBytes = map[string]*group{}, 0
-	s.transactions = openTransactions{byProducer: map[int64]map[pendingKey]committedOffset{}}
+	p.groups, p.usedBytes = map[string]*group{}, 0
+	p.transactions = openTransactions{byProducer: map[int64]map[pendingKey]committedOffset{}}
 	offset := position.LogStart
 	// Below the stable end, compaction may have purged the markers, so the node must leave out the aborted batches. A
 	// read that passes the first stable end ends at a later one.
 	for offset < position.StableEnd && err == nil {
-		offset, err = s.replayBatches(offset, true)
+		offset, err = p.replayBatches(offset, true)
 	}
 	for offset < position.LogEnd && err == nil {
-		offset, err = s.replayBatches(offset, false)
+		offset, err = p.replayBatches(offset, false)
 	}
-	s.knownLogEnd = offset
+	p.knownLogEnd = offset
 	return err
 }
 
 // replayBatches applies one read from offset on, and returns the offset at which to continue.
-func (s *shard) replayBatches(offset int64, isCommittedOnly bool) (int64, error) {
-	read, err := s.readBatches(s.ctx, logRead{offset: offset, maxBytes: loadReadBytes, maxWait: tickInterval, isCommittedOnly: isCommittedOnly})
+func (p *offsetsPartition) replayBatches(offset int64, isCommittedOnly bool) (int64, error) {
+	read, err := p.readBatches(p.ctx, logRead{offset: offset, maxBytes: loadReadBytes, maxWait: tickInterval, isCommittedOnly: isCommittedOnly})
 	if err != nil {
 		return 0, err
 	}
 	return max(offset, read.NextOffset), visitChunks(read.Chunks, func(b batch.Batch) error {
 		if b.IsControl() || b.IsTransactional() && !isCommittedOnly {
-			return s.replayTransactionalBatch(b, offset)
+			return p.replayTransactionalBatch(b, offset)
 		}
-		return visitBatch(b, offset, s.replayRecord)
+		return visitBatch(b, offset, p.replayRecord)
 	})
 }
 
@@ -57,10 +57,10 @@ type logRead struct {
 	isCommittedOnly bool
 }
 
-func (s *shard) readBatches(ctx context.Context, read logRead) (node.GroupRead, error) {
-	groups := []node.GroupRead{{Group: s.logGroup, Offset: read.offset, MaxBytes: read.maxBytes, Term: int64(s.term)}}
+func (p *offsetsPartition) readBatches(ctx context.Context, read logRead) (node.GroupRead, error) {
+	groups := []node.GroupRead{{Group: p.logGroup, Offset: read.offset, MaxBytes: read.maxBytes, Term: int64(p.term)}}
 	if _, err := node.Await(ctx, func(done func(struct{})) {
-		s.node.Read(&node.ReadRequest{
+		p.node.Read(&node.ReadRequest{
 			Groups: groups, Consistency: node.Linearizable, MinBytes: 1, MaxBytes: read.maxBytes, MaxWait: read.maxWait,
 			IsCommittedOnly: read.isCommittedOnly, Done: func() { done(struct{}{}) },
 		})
@@ -71,8 +71,8 @@ func (s *shard) readBatches(ctx context.Context, read logRead) (node.GroupRead, 
 }
 
 // readRecords visits about maxBytes of records from offset on, whatever the outcome of their transactions.
-func (s *shard) readRecords(ctx context.Context, offset int64, maxBytes int, visit func(*batch.Record) error) error {
-	read, err := s.readBatches(ctx, logRead{offset: offset, maxBytes: maxBytes, maxWait: tickInterval})
+func (p *offsetsPartition) readRecords(ctx context.Context, offset int64, maxBytes int, visit func(*batch.Record) error) error {
+	read, err := p.readBatches(ctx, logRead{offset: offset, maxBytes: maxBytes, maxWait: tickInterval})
 	if err != nil {
 		return err
 	}

@@ -32,27 +32,27 @@ type pendingKey struct {
 }
 
 // replayTransactionalBatch holds back the offsets of a transactional batch, or ends them at a marker.
-func (s *shard) replayTransactionalBatch(b batch.Batch, firstOffset int64) error {
+func (p *offsetsPartition) replayTransactionalBatch(b batch.Batch, firstOffset int64) error {
 	producerID := b.GetProducerID()
 	if b.IsControl() {
-		for key, offset := range s.transactions.byProducer[producerID] {
+		for key, offset := range p.transactions.byProducer[producerID] {
 			key.group.addUnstableOffset(key.topicPartition, offset, -1)
 			if b.IsCommitMarker() {
 				key.group.setOffsetIfNewer(key.topicPartition, offset, offset.recordOffset)
 			}
 		}
-		delete(s.transactions.byProducer, producerID)
+		delete(p.transactions.byProducer, producerID)
 		return nil
 	}
 	return visitBatch(b, firstOffset, func(record *batch.Record) error {
-		g, key, offset, err := s.decodeOffset(record)
+		g, key, offset, err := p.decodeOffset(record)
 		if err != nil {
 			return err
 		}
-		pending := s.transactions.byProducer[producerID]
+		pending := p.transactions.byProducer[producerID]
 		if pending == nil {
 			pending = map[pendingKey]committedOffset{}
-			s.transactions.byProducer[producerID] = pending
+			p.transactions.byProducer[producerID] = pending
 		}
 		if replaced, exists := pending[pendingKey{g, key}]; exists {
 			g.addUnstableOffset(key, replaced, -1)
@@ -64,57 +64,57 @@ func (s *shard) replayTransactionalBatch(b batch.Batch, firstOffset int64) error
 }
 
 // startMarkerReader requires the mutex. It must precede a transactional append, whose offset is then at least knownLogEnd.
-func (s *shard) startMarkerReader() {
-	if s.transactions.progress == nil && s.hasOpenTransactions() {
-		s.transactions.readOffset = max(s.transactions.readOffset, s.knownLogEnd)
-		s.transactions.progress = make(chan struct{})
-		go s.readMarkers(s.transactions.readOffset)
+func (p *offsetsPartition) startMarkerReader() {
+	if p.transactions.progress == nil && p.hasOpenTransactions() {
+		p.transactions.readOffset = max(p.transactions.readOffset, p.knownLogEnd)
+		p.transactions.progress = make(chan struct{})
+		go p.readMarkers(p.transactions.readOffset)
 	}
 }
 
-func (s *shard) hasOpenTransactions() bool {
-	return len(s.transactions.byProducer)+len(s.transactions.unreadWrites) > 0
+func (p *offsetsPartition) hasOpenTransactions() bool {
+	return len(p.transactions.byProducer)+len(p.transactions.unreadWrites) > 0
 }
 
 // readMarkers follows the log until no offset is unstable. It closes the partition, which is then loaded again, if memory
 // cannot follow the log.
-func (s *shard) readMarkers(offset int64) {
+func (p *offsetsPartition) readMarkers(offset int64) {
 	for isRunning := true; isRunning; {
-		read, err := s.readBatches(s.ctx, logRead{offset: offset, maxBytes: loadReadBytes, maxWait: markerWait})
+		read, err := p.readBatches(p.ctx, logRead{offset: offset, maxBytes: loadReadBytes, maxWait: markerWait})
 		if err != nil {
-			isRunning = retry.Sleep(s.ctx, tickInterval)
+			isRunning = retry.Sleep(p.ctx, tickInterval)
 			continue
 		}
-		s.mutex.Lock()
+		p.mutex.Lock()
 		err = visitChunks(read.Chunks, func(b batch.Batch) error {
 			if !b.IsTransactional() {
 				return nil // its writer applies it
 			}
-			return s.replayTransactionalBatch(b, offset)
+			return p.replayTransactionalBatch(b, offset)
 		})
 		offset = max(offset, read.NextOffset)
 		if offset >= read.Position.LogEnd {
-			err = errors.Join(err, s.checkForPurgedMarkers(read.Position.StableEnd))
+			err = errors.Join(err, p.checkForPurgedMarkers(read.Position.StableEnd))
 		}
 		if err != nil {
-			s.logger.Warn("loading consumer groups again", "group", s.logGroup, "error", err)
-			s.cancel()
+			p.logger.Warn("loading consumer groups again", "group", p.logGroup, "error", err)
+			p.cancel()
 		}
-		s.transactions.readOffset = offset
-		s.releaseReadWrites()
-		close(s.transactions.progress)
-		s.transactions.progress = nil
-		if isRunning = err == nil && s.hasOpenTransactions(); isRunning {
-			s.transactions.progress = make(chan struct{})
+		p.transactions.readOffset = offset
+		p.releaseReadWrites()
+		close(p.transactions.progress)
+		p.transactions.progress = nil
+		if isRunning = err == nil && p.hasOpenTransactions(); isRunning {
+			p.transactions.progress = make(chan struct{})
 		}
-		s.mutex.Unlock()
+		p.mutex.Unlock()
 	}
 }
 
 // checkForPurgedMarkers fails if a transaction has ended without a marker in the log: compaction purges markers after
 // delete.retention.ms. The reader must be at the log end.
-func (s *shard) checkForPurgedMarkers(stableEnd int64) error {
-	for producerID, pending := range s.transactions.byProducer {
+func (p *offsetsPartition) checkForPurgedMarkers(stableEnd int64) error {
+	for producerID, pending := range p.transactions.byProducer {
 		for _, offset := range pending {
 			if offset.recordOffset < stableEnd {
 				return fmt.Errorf("the record of producer %d at offset %d is below the stable end %d, but has no marker", producerID, offset.recordOffset, stableEnd)
@@ -126,14 +126,14 @@ func (s *shard) checkForPurgedMarkers(stableEnd int64) error {
 }
 
 // awaitMarkers returns 0 once memory reflects the markers below logEnd, or an error code. It releases the mutex meanwhile.
-func (s *shard) awaitMarkers(ctx context.Context, logEnd int64) int16 {
+func (p *offsetsPartition) awaitMarkers(ctx context.Context, logEnd int64) int16 {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	for s.transactions.progress != nil && s.transactions.readOffset < logEnd {
-		progress := s.transactions.progress
-		s.mutex.Unlock()
-		_, isDone := await(ctx, s, progress)
-		s.mutex.Lock()
+	for p.transactions.progress != nil && p.transactions.readOffset < logEnd {
+		progress := p.transactions.progress
+		p.mutex.Unlock()
+		_, isDone := await(ctx, p, progress)
+		p.mutex.Lock()
 		if !isDone {
 			return kerr.CoordinatorLoadInProgress.Code
 		}

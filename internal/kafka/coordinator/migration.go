@@ -20,7 +20,7 @@ func (g *group) upgradeToConsumerProtocol() *kmsg.ConsumerGroupHeartbeatResponse
 	if g.state != stateEmpty && g.state != stateStable || g.pendingStateCount > 0 {
 		return RefuseConsumerHeartbeat(kerr.CoordinatorLoadInProgress.Code, "the classic members are rebalancing")
 	}
-	catalog := g.shard.node.GetCatalog()
+	catalog := g.partition.node.GetCatalog()
 	var members []*consumerMember
 	for _, old := range g.listMembers() {
 		if !g.checkHeldTopics(old) {
@@ -114,10 +114,10 @@ func (c *consumerMembership) downgradeIfClassic() {
 	if !exists {
 		return // admission prevents this, and the members are served as they are
 	}
-	catalog := g.shard.node.GetCatalog()
+	catalog := g.partition.node.GetCatalog()
 	value := kmsg.GroupMetadataValue{
 		Version: groupValueVersion, ProtocolType: consumerProtocolType, Generation: c.Epoch, Protocol: &protocol, Leader: &members[0].id,
-		CurrentStateTimestamp: g.shard.getStateTime(stateStable).UnixMilli(),
+		CurrentStateTimestamp: g.partition.getStateTime(stateStable).UnixMilli(),
 	}
 	setLogGroupTag(&value.UnknownTags, catalog.NextGroup)
 	for _, m := range members {
@@ -134,8 +134,8 @@ func (c *consumerMembership) downgradeIfClassic() {
 		if c.isDowngrading, state.Offset = false, records[0].Offset; code != 0 {
 			return
 		}
-		if g.shard.replayGroup(&state) != nil {
-			g.shard.cancel() // the load reports the error
+		if g.partition.replayGroup(&state) != nil {
+			g.partition.cancel() // the load reports the error
 			return
 		}
 		for _, m := range g.members {

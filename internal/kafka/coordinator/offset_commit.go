@@ -75,14 +75,14 @@ func findLogGroup(catalog *controller.Catalog, key topicPartition) ids.Group {
 }
 
 // resolveCommits returns the offsets to store, and sets the code of the other commits.
-func (s *shard) resolveCommits(request *kmsg.OffsetCommitRequest, commits []requestedCommit, confirmation node.TopicConfirmation) map[topicPartition]committedOffset {
+func (p *offsetsPartition) resolveCommits(request *kmsg.OffsetCommitRequest, commits []requestedCommit, confirmation node.TopicConfirmation) map[topicPartition]committedOffset {
 	// The catalog is read under the mutex, so a deleted topic's offset never follows one of its successor.
-	catalog, now := s.node.GetCatalog(), s.node.GetLatestClusterTime().UnixMilli()
+	catalog, now := p.node.GetCatalog(), p.node.GetLatestClusterTime().UnixMilli()
 	offsets := map[topicPartition]committedOffset{}
 	for _, requested := range commits {
 		requested.offset.commitMillis = now
 		requested.offset.logGroup, *requested.code = resolvePartition(catalog, confirmation, requested.key)
-		if *requested.code == 0 && s.groups[request.Group].mayCommitToDeletedTopic(catalog, request.MemberID, catalog.Topics[requested.key.topic]) {
+		if *requested.code == 0 && p.groups[request.Group].mayCommitToDeletedTopic(catalog, request.MemberID, catalog.Topics[requested.key.topic]) {
 			*requested.code = kerr.UnknownTopicOrPartition.Code
 		}
 		if *requested.code == 0 {
@@ -99,23 +99,23 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	}
 	write := c.writeOrder.registerOffsets(request.Group, requestedKeys)
 	defer write.release()
-	s, code := c.lockShard(ctx, request.Group)
+	p, code := c.lockPartition(ctx, request.Group)
 	if code != 0 {
 		return code
 	}
-	isClockConfirmed := s.isClockConfirmed() // before the commits are dated
-	s.mutex.Unlock()
-	confirmation := s.confirmPartitions(ctx, requestedKeys)
-	if code := s.awaitPredecessors(ctx, write); code != 0 {
+	isClockConfirmed := p.isClockConfirmed() // before the commits are dated
+	p.mutex.Unlock()
+	confirmation := p.confirmPartitions(ctx, requestedKeys)
+	if code := p.awaitPredecessors(ctx, write); code != 0 {
 		return code
 	}
-	s.mutex.Lock()
-	offsets := s.resolveCommits(request, commits, confirmation)
-	if len(offsets) == 0 || s.ctx.Err() != nil {
-		s.mutex.Unlock()
+	p.mutex.Lock()
+	offsets := p.resolveCommits(request, commits, confirmation)
+	if len(offsets) == 0 || p.ctx.Err() != nil {
+		p.mutex.Unlock()
 		return kerr.NotCoordinator.Code // without offsets, every commit has its own code
 	}
-	g := s.ensureGroup(request.Group)
+	g := p.ensureGroup(request.Group)
 	addedBytes := 0
 	keys, records := slices.Collect(maps.Keys(offsets)), make([]batch.Record, len(offsets))
 	for index, key := range keys {
@@ -135,9 +135,9 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	}
 	if code != 0 {
 		g.removeIfUnused()
-		s.mutex.Unlock()
+		p.mutex.Unlock()
 		write.release()
-		return s.confirmRefusal(ctx, code)
+		return p.confirmRefusal(ctx, code)
 	}
 	if !isClockConfirmed && g.state == stateEmpty && !g.stateTime.Equal(unknownTime) {
 		g.renewEmptyState()
@@ -154,9 +154,9 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 			}
 		})
 	}
-	s.mutex.Unlock()
+	p.mutex.Unlock()
 	write.release()
-	return s.awaitWrite(ctx, codes)
+	return p.awaitWrite(ctx, codes)
 }
 
 // checkCommitter accepts a member of the current generation, and anyone while the group has no members.

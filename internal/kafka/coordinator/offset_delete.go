@@ -23,17 +23,17 @@ func (c *Coordinator) DeleteOffsets(
 	if isClosedByClient() { // a commit of the client's next connection may precede write
 		return &kmsg.OffsetDeleteResponse{ErrorCode: kerr.RequestTimedOut.Code}
 	}
-	s, code := c.lockShard(ctx, request.Group)
+	p, code := c.lockPartition(ctx, request.Group)
 	if code != 0 {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
 	}
-	s.mutex.Unlock()
-	confirmation := s.confirmPartitions(ctx, requestedKeys)
-	if code := s.awaitEarlierWrites(ctx, write); code != 0 {
+	p.mutex.Unlock()
+	confirmation := p.confirmPartitions(ctx, requestedKeys)
+	if code := p.awaitEarlierWrites(ctx, write); code != 0 {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
 	}
-	s.mutex.Lock()
-	g, code := s.findGroup(ctx, request.Group)
+	p.mutex.Lock()
+	g, code := p.findGroup(ctx, request.Group)
 	var subscribedTopics map[string]bool
 	if code == 0 {
 		var evict func()
@@ -43,7 +43,7 @@ func (c *Coordinator) DeleteOffsets(
 		}
 	}
 	if code != 0 {
-		s.mutex.Unlock()
+		p.mutex.Unlock()
 		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
 	}
 	catalog, response := c.node.GetCatalog(), &kmsg.OffsetDeleteResponse{}
@@ -69,14 +69,14 @@ func (c *Coordinator) DeleteOffsets(
 		response.Topics = append(response.Topics, results)
 	}
 	if len(keys) == 0 || response.ErrorCode != 0 {
-		s.mutex.Unlock()
+		p.mutex.Unlock()
 		return response
 	}
 	slices.SortFunc(keys, compareTopicPartitions)
 	codes := g.writeOffsetDeletion(slices.Compact(keys))
-	s.mutex.Unlock()
+	p.mutex.Unlock()
 	write.release()
-	if code := s.awaitWrite(ctx, codes); code != 0 {
+	if code := p.awaitWrite(ctx, codes); code != 0 {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
 	}
 	return response

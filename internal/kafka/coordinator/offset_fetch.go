@@ -16,24 +16,24 @@ import (
 func (c *Coordinator) FetchOffsets(
 	ctx context.Context, groupID string, topics []kmsg.OffsetFetchRequestGroupTopic, requiresStable bool, checkTopic TopicCheck,
 ) ([]kmsg.OffsetFetchResponseGroupTopic, int16) {
-	s, code := c.lockShard(ctx, groupID)
+	p, code := c.lockPartition(ctx, groupID)
 	if code != 0 {
 		return nil, code
 	}
-	code = s.relockAfterConfirming(ctx)
+	code = p.relockAfterConfirming(ctx)
 	// After a grant between the two checks, an offset that selectOffsets dropped would look uncommitted.
 	checkTopic = memoizeDenials(checkTopic)
-	offsets := s.groups[groupID].selectOffsets(topics, checkTopic)
+	offsets := p.groups[groupID].selectOffsets(topics, checkTopic)
 	var unstableCounts map[topicPartition]int
-	if g := s.groups[groupID]; g != nil && requiresStable {
+	if g := p.groups[groupID]; g != nil && requiresStable {
 		unstableCounts = maps.Clone(g.unstableCounts)
 	}
-	s.mutex.Unlock()
+	p.mutex.Unlock()
 	if code == 0 {
-		code = s.dropStaleOffsets(ctx, offsets)
+		code = p.dropStaleOffsets(ctx, offsets)
 	}
 	if code == 0 {
-		code = s.loadMetadata(ctx, offsets)
+		code = p.loadMetadata(ctx, offsets)
 	}
 	if code == 0 {
 		code = c.raiseRestoredOffsets(ctx, offsets)
@@ -101,7 +101,7 @@ func (g *group) selectOffsets(topics []kmsg.OffsetFetchRequestGroupTopic, checkT
 	if g == nil {
 		return nil
 	}
-	catalog, offsets := g.shard.node.GetCatalog(), map[topicPartition]committedOffset{}
+	catalog, offsets := g.partition.node.GetCatalog(), map[topicPartition]committedOffset{}
 	if topics == nil {
 		maps.Copy(offsets, g.offsets)
 	}
@@ -126,9 +126,9 @@ func (g *group) selectOffsets(topics []kmsg.OffsetFetchRequestGroupTopic, checkT
 }
 
 // dropStaleOffsets removes the offsets whose log group no longer has their partition's name, or returns an error code.
-func (s *shard) dropStaleOffsets(ctx context.Context, offsets map[topicPartition]committedOffset) int16 {
-	confirmation := s.confirmPartitions(ctx, slices.Collect(maps.Keys(offsets)))
-	catalog := s.node.GetCatalog()
+func (p *offsetsPartition) dropStaleOffsets(ctx context.Context, offsets map[topicPartition]committedOffset) int16 {
+	confirmation := p.confirmPartitions(ctx, slices.Collect(maps.Keys(offsets)))
+	catalog := p.node.GetCatalog()
 	for key, offset := range offsets {
 		logGroup, code := resolvePartition(catalog, confirmation, key)
 		if code != 0 && code != kerr.UnknownTopicOrPartition.Code {

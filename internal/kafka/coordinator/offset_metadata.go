@@ -13,14 +13,14 @@ import (
 
 const (
 	// maxResidentMetadataBytes is the most metadata of an offset that stays in memory. A node may have to load every
-	// shard, and their limits add up to more than its memory.
+	// offsets partition, and their limits add up to more than its memory.
 	maxResidentMetadataBytes = 64
 	metadataReadBytes        = 64 << 10
 )
 
 // loadMetadata reads the metadata that only the log holds into offsets, or returns an error code. The caller does not
 // hold the mutex.
-func (s *shard) loadMetadata(ctx context.Context, offsets map[topicPartition]committedOffset) int16 {
+func (p *offsetsPartition) loadMetadata(ctx context.Context, offsets map[topicPartition]committedOffset) int16 {
 	missingKeys := map[int64]topicPartition{} // by recordOffset
 	for key, offset := range offsets {
 		if offset.evictedBytes > 0 {
@@ -47,7 +47,7 @@ func (s *shard) loadMetadata(ctx context.Context, offsets map[topicPartition]com
 			continue
 		}
 		readContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		err := s.readRecords(readContext, recordOffset, metadataReadBytes, copyMetadata)
+		err := p.readRecords(readContext, recordOffset, metadataReadBytes, copyMetadata)
 		cancel()
 		// Compaction removes the record if a commit has replaced it meanwhile. The client's retry reads that one.
 		if _, isMissing := missingKeys[recordOffset]; isMissing || err != nil {

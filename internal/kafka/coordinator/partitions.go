@@ -15,8 +15,8 @@ import (
 
 // confirmPartitions checks that this node has not missed a deletion or creation of the partitions in keys. Topics with
 // a leader are confirmed even while the metadata group is down. The caller does not hold the mutex.
-func (s *shard) confirmPartitions(ctx context.Context, keys []topicPartition) (confirmation node.TopicConfirmation) {
-	catalog, topics, hasUnknownPartition := s.node.GetCatalog(), map[string]*controller.Topic{}, false
+func (p *offsetsPartition) confirmPartitions(ctx context.Context, keys []topicPartition) (confirmation node.TopicConfirmation) {
+	catalog, topics, hasUnknownPartition := p.node.GetCatalog(), map[string]*controller.Topic{}, false
 	for _, key := range keys {
 		if findLogGroup(catalog, key) == 0 {
 			hasUnknownPartition = true
@@ -26,7 +26,7 @@ func (s *shard) confirmPartitions(ctx context.Context, keys []topicPartition) (c
 	}
 	confirmTopics := func(topics []*controller.Topic) {
 		// An urgent check waits only for its topics. After an error, the result confirms nothing.
-		confirmation, _ = node.Await(ctx, func(done func(node.TopicConfirmation)) { s.node.ConfirmTopics(topics, len(topics) > 0, done) })
+		confirmation, _ = node.Await(ctx, func(done func(node.TopicConfirmation)) { p.node.ConfirmTopics(topics, len(topics) > 0, done) })
 	}
 	if hasUnknownPartition {
 		confirmTopics(nil)
@@ -36,11 +36,11 @@ func (s *shard) confirmPartitions(ctx context.Context, keys []topicPartition) (c
 		// Clients commit and fetch all their topics together, so an offline one would stop the others.
 		confirmedIDs := map[[16]byte]bool{}
 		areNamesConfirmed := sync.OnceValue(func() bool {
-			isConfirmed, _ := node.Await(ctx, func(done func(bool)) { s.node.ConfirmTopicNames(s.logGroup, done) })
+			isConfirmed, _ := node.Await(ctx, func(done func(bool)) { p.node.ConfirmTopicNames(p.logGroup, done) })
 			return isConfirmed
 		})
 		for _, topic := range topics {
-			confirmedIDs[topic.ID] = confirmation.ConfirmedIDs[topic.ID] || node.IsTopicUnconfirmable(s.node, topic) && areNamesConfirmed()
+			confirmedIDs[topic.ID] = confirmation.ConfirmedIDs[topic.ID] || node.IsTopicUnconfirmable(p.node, topic) && areNamesConfirmed()
 		}
 		confirmation.ConfirmedIDs = confirmedIDs
 	}

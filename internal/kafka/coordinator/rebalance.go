@@ -11,7 +11,7 @@ import (
 // Eager and cooperative rebalancing differ only in the members' metadata, which is opaque here.
 
 func (g *group) setState(state groupState) {
-	g.state, g.stateTime, g.isStoringAssignment = state, g.shard.getStateTime(state), false
+	g.state, g.stateTime, g.isStoringAssignment = state, g.partition.getStateTime(state), false
 }
 
 func (g *group) getRebalanceTimeout() time.Duration {

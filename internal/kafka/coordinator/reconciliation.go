@@ -36,7 +36,7 @@ func (c *consumerMembership) listSubscribedTopics(catalog *controller.Catalog) (
 
 // updateTargets computes the target assignment if the members, their subscriptions or the subscribed topics have changed.
 func (c *consumerMembership) updateTargets() {
-	n := c.group.shard.node
+	n := c.group.partition.node
 	catalog := n.GetCatalog()
 	if c.checkedCatalog.Value() == catalog && c.Epoch == c.AssignmentEpoch || !n.IsCatalogCurrent() {
 		return

@@ -67,7 +67,7 @@ func (g *group) storeState(finish func(code int16)) {
 	if len(g.members) > 0 {
 		value.Protocol, value.Leader = new(g.protocol), new(g.leaderID)
 	}
-	checkedGroupEnd := g.shard.node.GetCatalog().NextGroup
+	checkedGroupEnd := g.partition.node.GetCatalog().NextGroup
 	for _, m := range g.listMembers() {
 		checkedGroupEnd = min(checkedGroupEnd, m.checkedGroupEnd)
 		value.Members = append(value.Members, kmsg.GroupMetadataValueMember{
@@ -92,24 +92,24 @@ func (g *group) writeState(value *kmsg.GroupMetadataValue, finish func(code int1
 	})
 }
 
-func (s *shard) replayRecord(record *batch.Record) error {
+func (p *offsetsPartition) replayRecord(record *batch.Record) error {
 	if len(record.Key) < 2 {
 		return fmt.Errorf("key has %d bytes", len(record.Key))
 	}
 	switch version := binary.BigEndian.Uint16(record.Key); version {
 	case offsetKeyVersion:
-		return s.replayOffset(record)
+		return p.replayOffset(record)
 	case groupKeyVersion:
-		return s.replayGroup(record)
+		return p.replayGroup(record)
 	case memberKeyVersion:
-		return s.replayMember(record)
+		return p.replayMember(record)
 	default:
 		return fmt.Errorf("key has the unknown version %d", version)
 	}
 }
 
-func (s *shard) replayOffset(record *batch.Record) error {
-	g, key, offset, err := s.decodeOffset(record)
+func (p *offsetsPartition) replayOffset(record *batch.Record) error {
+	g, key, offset, err := p.decodeOffset(record)
 	switch {
 	case err != nil:
 	case record.Value == nil:
@@ -121,7 +121,7 @@ func (s *shard) replayOffset(record *batch.Record) error {
 }
 
 // decodeOffset returns the zero offset for a tombstone.
-func (s *shard) decodeOffset(record *batch.Record) (g *group, partition topicPartition, offset committedOffset, err error) {
+func (p *offsetsPartition) decodeOffset(record *batch.Record) (g *group, partition topicPartition, offset committedOffset, err error) {
 	var key kmsg.OffsetCommitKey
 	var value kmsg.OffsetCommitValue
 	if err = key.ReadFrom(record.Key); err == nil && record.Value != nil {
@@ -137,7 +137,7 @@ func (s *shard) decodeOffset(record *batch.Record) (g *group, partition topicPar
 	if err != nil {
 		return nil, partition, offset, err
 	}
-	return s.ensureGroup(key.Group), topicPartition{key.Topic, key.Partition}, offset, nil
+	return p.ensureGroup(key.Group), topicPartition{key.Topic, key.Partition}, offset, nil
 }
 
 // decodeState copies each subscription and assignment, so that none keeps the others in memory.
@@ -152,7 +152,7 @@ func decodeState(record *batch.Record) (value kmsg.GroupMetadataValue, err error
 	return value, err
 }
 
-func (s *shard) replayGroup(record *batch.Record) error {
+func (p *offsetsPartition) replayGroup(record *batch.Record) error {
 	var key kmsg.GroupMetadataKey
 	if err := key.ReadFrom(record.Key); err != nil {
 		return err
@@ -161,7 +161,7 @@ func (s *shard) replayGroup(record *batch.Record) error {
 	if err != nil {
 		return err
 	}
-	g := s.ensureGroup(key.Group)
+	g := p.ensureGroup(key.Group)
 	for _, m := range g.members {
 		g.deleteMember(m)
 	}
@@ -181,7 +181,7 @@ func (s *shard) replayGroup(record *batch.Record) error {
 			assignment:       stored.Assignment, hasUnknownProtocols: true, checkedGroupEnd: getLogGroupTag(&value.UnknownTags),
 		}
 		if m.checkedGroupEnd == 0 { // Release 0.4.0 stored only the time of the assignment.
-			m.checkedGroupEnd = cmp.Or(g.findFirstSuccessor(m, 0, value.CurrentStateTimestamp), s.node.GetCatalog().NextGroup)
+			m.checkedGroupEnd = cmp.Or(g.findFirstSuccessor(m, 0, value.CurrentStateTimestamp), p.node.GetCatalog().NextGroup)
 		}
 		g.putMember(m)
 	}

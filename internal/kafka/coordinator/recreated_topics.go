@@ -26,7 +26,7 @@ func (g *group) removeMemberOfDeletedTopic(memberID string) {
 // checkHeldTopics advances m.checkedGroupEnd and returns true, unless the name of one of m's topics has been reused since.
 // It must also precede each new assignment, which may name a successor.
 func (g *group) checkHeldTopics(m *member) bool {
-	end := g.shard.node.GetCatalog().NextGroup
+	end := g.partition.node.GetCatalog().NextGroup
 	if end > m.checkedGroupEnd && g.findFirstSuccessor(m, m.checkedGroupEnd, 0) != 0 {
 		return false
 	}
@@ -37,7 +37,7 @@ func (g *group) checkHeldTopics(m *member) bool {
 // findFirstSuccessor returns the lowest first group, from minGroup on, among m's topics whose name was released after
 // sinceMillis. It returns 0 if there is none.
 func (g *group) findFirstSuccessor(m *member, minGroup ids.Group, sinceMillis int64) (first ids.Group) {
-	catalog := g.shard.node.GetCatalog()
+	catalog := g.partition.node.GetCatalog()
 	for _, held := range g.listHeldTopics(m) {
 		topic := catalog.Topics[held.Topic]
 		if topic != nil && topic.Groups[0] >= minGroup && (first == 0 || topic.Groups[0] < first) && catalog.GetNameReleaseTime(held.Topic) > sinceMillis {

@@ -45,30 +45,30 @@ func (g *group) planFallbacks(catalog *controller.Catalog) map[topicPartition]co
 		}
 	}
 	if !g.hasRoom(byteCount) {
-		return map[topicPartition]committedOffset{wildcardFallbackKey: {offset: -1, leaderEpoch: -1, logGroup: g.shard.logGroup}}
+		return map[topicPartition]committedOffset{wildcardFallbackKey: {offset: -1, leaderEpoch: -1, logGroup: g.partition.logGroup}}
 	}
 	return fallbacks
 }
 
 func (g *group) hasRestoredMembers(catalog *controller.Catalog) bool {
-	return g.countMembers() > 0 && catalog.Restore.HasGroup(g.shard.logGroup) && catalog.Restore.HasTime(g.stateTime.UnixMilli())
+	return g.countMembers() > 0 && catalog.Restore.HasGroup(g.partition.logGroup) && catalog.Restore.HasTime(g.stateTime.UnixMilli())
 }
 
-// resetRestoredGroups replaces the members that come from a backup with fallback offsets. It runs before the shard is loaded.
-func (s *shard) resetRestoredGroups() error {
-	catalog := s.node.GetCatalog()
+// resetRestoredGroups replaces the members that come from a backup with fallback offsets. It runs before the offsets partition is loaded.
+func (p *offsetsPartition) resetRestoredGroups() error {
+	catalog := p.node.GetCatalog()
 	var writes []<-chan int16
-	s.mutex.Lock()
-	for _, g := range s.groups {
+	p.mutex.Lock()
+	for _, g := range p.groups {
 		if g.hasRestoredMembers(catalog) {
 			writes = append(writes, g.writeReset(catalog))
 		}
 	}
-	s.mutex.Unlock()
+	p.mutex.Unlock()
 	var err error
 	for _, codes := range writes {
-		if code, isDone := await(s.ctx, s, codes); !isDone {
-			return s.ctx.Err()
+		if code, isDone := await(p.ctx, p, codes); !isDone {
+			return p.ctx.Err()
 		} else if code != 0 {
 			err = kerr.ErrorForCode(code)
 		}
@@ -100,7 +100,7 @@ func (g *group) writeReset(catalog *controller.Catalog) <-chan int16 {
 
 // listExpiredFallbacks returns the fallback offsets that the members have had fallbackRetention to read.
 func (g *group) listExpiredFallbacks() (keys []topicPartition) {
-	if g.state != stateStable || g.shard.node.GetClusterTime().Sub(g.stateTime) <= fallbackRetention {
+	if g.state != stateStable || g.partition.node.GetClusterTime().Sub(g.stateTime) <= fallbackRetention {
 		return nil
 	}
 	for _, offset := range g.offsets {

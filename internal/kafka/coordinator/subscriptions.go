@@ -11,7 +11,7 @@ import (
 	"pacelog/internal/batch"
 )
 
-// A node may have to load every shard, and their limits add up to more than its memory. Heartbeats and commits need no
+// A node may have to load every offsets partition, and their limits add up to more than its memory. Heartbeats and commits need no
 // subscription or assignment, so a load leaves large ones in the log until a member joins or syncs. They remain charged
 // to their group. The functions below evict and load the assignments together with the subscriptions.
 
@@ -21,7 +21,7 @@ func (g *group) shouldEvictSubscriptions() bool {
 		byteCount += len(m.getMetadata(g.protocol)) + len(m.assignment) - len(g.trimAssignment(m))
 	}
 	// The fallback offsets of a restore are made and expired by subscription. They precede any later members in the log.
-	return byteCount > len(g.members)*memberOverheadBytes && !g.hasRestoredMembers(g.shard.node.GetCatalog()) &&
+	return byteCount > len(g.members)*memberOverheadBytes && !g.hasRestoredMembers(g.partition.node.GetCatalog()) &&
 		!slices.ContainsFunc(slices.Collect(maps.Values(g.offsets)), committedOffset.isFallback)
 }
 
@@ -62,26 +62,26 @@ func (g *group) loadSubscriptions(ctx context.Context) (evict func(), code int16
 	if g.evictedOffset == nil {
 		return func() {}, 0
 	}
-	s, evictedOffset := g.shard, *g.evictedOffset
+	p, evictedOffset := g.partition, *g.evictedOffset
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	s.mutex.Unlock()
+	p.mutex.Unlock()
 	select {
-	case s.subscriptionRead <- struct{}{}:
-		defer func() { <-s.subscriptionRead }()
+	case p.subscriptionRead <- struct{}{}:
+		defer func() { <-p.subscriptionRead }()
 	case <-ctx.Done():
 	}
-	s.mutex.Lock()
+	p.mutex.Lock()
 	var storedByMember map[string]kmsg.GroupMetadataValueMember
 	if g.evictedOffset != nil && ctx.Err() == nil {
-		s.mutex.Unlock()
-		storedByMember = s.readSubscriptions(ctx, evictedOffset)
-		s.mutex.Lock()
+		p.mutex.Unlock()
+		storedByMember = p.readSubscriptions(ctx, evictedOffset)
+		p.mutex.Lock()
 	}
 	switch {
-	case s.ctx.Err() != nil:
+	case p.ctx.Err() != nil:
 		return nil, kerr.NotCoordinator.Code
-	case s.groups[g.id] != g || g.state == stateDead:
+	case p.groups[g.id] != g || g.state == stateDead:
 		return nil, kerr.CoordinatorLoadInProgress.Code
 	case g.evictedOffset == nil:
 		return func() {}, 0
@@ -94,9 +94,9 @@ func (g *group) loadSubscriptions(ctx context.Context) (evict func(), code int16
 }
 
 // readSubscriptions returns nil if the record cannot be read. Compaction removes it only once a later one has committed.
-func (s *shard) readSubscriptions(ctx context.Context, recordOffset int64) (storedByMember map[string]kmsg.GroupMetadataValueMember) {
+func (p *offsetsPartition) readSubscriptions(ctx context.Context, recordOffset int64) (storedByMember map[string]kmsg.GroupMetadataValueMember) {
 	var value kmsg.GroupMetadataValue
-	if err := s.readRecords(ctx, recordOffset, 1, func(record *batch.Record) (err error) {
+	if err := p.readRecords(ctx, recordOffset, 1, func(record *batch.Record) (err error) {
 		if record.Offset == recordOffset {
 			value, err = decodeState(record)
 		}

@@ -12,28 +12,28 @@ import (
 // SyncGroup blocks until the generation's assignment is committed, and returns the member's part.
 // releaseRequest is as in JoinGroup.
 func (c *Coordinator) SyncGroup(ctx context.Context, request *kmsg.SyncGroupRequest, releaseRequest func()) *kmsg.SyncGroupResponse {
-	s, code := c.lockShard(ctx, request.Group)
+	p, code := c.lockPartition(ctx, request.Group)
 	if code != 0 {
 		return &kmsg.SyncGroupResponse{ErrorCode: code}
 	}
 	responses := make(chan *kmsg.SyncGroupResponse, 1)
-	code = s.groups[request.Group].loadAssignments(ctx)
-	if g := s.groups[request.Group]; code == 0 && g.usesConsumerProtocol() {
+	code = p.groups[request.Group].loadAssignments(ctx)
+	if g := p.groups[request.Group]; code == 0 && g.usesConsumerProtocol() {
 		response := g.consumers.handleClassicSync(request)
-		if code := s.commitAndUnlock(ctx, g, response.ErrorCode); code != response.ErrorCode {
+		if code := p.commitAndUnlock(ctx, g, response.ErrorCode); code != response.ErrorCode {
 			return &kmsg.SyncGroupResponse{ErrorCode: code}
 		}
 		return response
 	} else if code == 0 {
 		code = g.sync(request, responses)
 	}
-	s.mutex.Unlock()
+	p.mutex.Unlock()
 	if code != 0 {
-		return &kmsg.SyncGroupResponse{ErrorCode: s.confirmRefusal(ctx, code)}
+		return &kmsg.SyncGroupResponse{ErrorCode: p.confirmRefusal(ctx, code)}
 	}
 	releaseRequest()
-	if response, isDone := await(ctx, s, responses); isDone {
-		response.ErrorCode = s.confirmRefusal(ctx, response.ErrorCode)
+	if response, isDone := await(ctx, p, responses); isDone {
+		response.ErrorCode = p.confirmRefusal(ctx, response.ErrorCode)
 		return response
 	}
 	return &kmsg.SyncGroupResponse{ErrorCode: kerr.NotCoordinator.Code}
@@ -82,7 +82,7 @@ func (g *group) sync(request *kmsg.SyncGroupRequest, responses chan *kmsg.SyncGr
 // hasUnassignedLastPartition reports whether no member has the last partition of a subscribed topic, as after the topic's
 // growth or creation. It is false if a subscription or an assignment has an unknown format.
 func (g *group) hasUnassignedLastPartition() bool {
-	catalog, unassigned := g.shard.node.GetCatalog(), map[topicPartition]bool{}
+	catalog, unassigned := g.partition.node.GetCatalog(), map[topicPartition]bool{}
 	subscribedTopics, _ := g.getSubscribedTopics()
 	for name := range subscribedTopics {
 		if topic := catalog.Topics[name]; topic != nil {

@@ -76,7 +76,7 @@ func (g *group) addUnstableOffset(key topicPartition, offset committedOffset, de
 // writeTransactional appends the records of offsets to a transaction; the caller holds the mutex. The offsets are unstable
 // from now on: the append may wait for the transaction's coordinator while a rebalance gives their partitions away.
 func (g *group) writeTransactional(request *kmsg.TxnOffsetCommitRequest, offsets map[topicPartition]committedOffset, records []batch.Record) <-chan int16 {
-	s := g.shard
+	p := g.partition
 	for index := range records {
 		records[index].Timestamp = time.Now().UnixMilli()
 	}
@@ -88,28 +88,28 @@ func (g *group) writeTransactional(request *kmsg.TxnOffsetCommitRequest, offsets
 			g.addUnstableOffset(key, offset, -1)
 		}
 	}}
-	s.transactions.unreadWrites = append(s.transactions.unreadWrites, write)
-	s.startMarkerReader()
+	p.transactions.unreadWrites = append(p.transactions.unreadWrites, write)
+	p.startMarkerReader()
 	results, codes := make(chan node.AppendResult, 1), make(chan int16, 1)
-	previousWrite, thisWrite := s.lastTransactionalWrite, make(chan struct{})
-	s.lastTransactionalWrite = thisWrite
-	s.node.Append(&node.AppendRequest{
-		Group: s.logGroup, Batch: batch.BuildTransactional(records, request.ProducerID, request.ProducerEpoch),
+	previousWrite, thisWrite := p.lastTransactionalWrite, make(chan struct{})
+	p.lastTransactionalWrite = thisWrite
+	p.node.Append(&node.AppendRequest{
+		Group: p.logGroup, Batch: batch.BuildTransactional(records, request.ProducerID, request.ProducerEpoch),
 		TransactionalID: request.TransactionalID, JoinsTransaction: request.Version >= minJoiningCommitVersion,
-		RequiredTerm: s.term, Timeout: appendTimeout, Done: func(result node.AppendResult) { results <- result },
+		RequiredTerm: p.term, Timeout: appendTimeout, Done: func(result node.AppendResult) { results <- result },
 	})
 	go func() {
 		defer close(thisWrite)
 		result := <-results
-		s.mutex.Lock()
-		if s.recordOutcome(result) {
+		p.mutex.Lock()
+		if p.recordOutcome(result) {
 			if write.isDone = true; result.Err == nil {
 				write.endOffset = result.BaseOffset + int64(len(offsets))
 			}
-			s.releaseReadWrites()
+			p.releaseReadWrites()
 			codes <- getTransactionalWriteCode(result.Err)
 		}
-		s.mutex.Unlock()
+		p.mutex.Unlock()
 		<-previousWrite
 	}()
 	return codes
@@ -122,9 +122,9 @@ type transactionalWrite struct {
 	release   func()
 }
 
-func (s *shard) releaseReadWrites() {
-	s.transactions.unreadWrites = slices.DeleteFunc(s.transactions.unreadWrites, func(write *transactionalWrite) bool {
-		isRead := write.isDone && write.endOffset <= s.transactions.readOffset
+func (p *offsetsPartition) releaseReadWrites() {
+	p.transactions.unreadWrites = slices.DeleteFunc(p.transactions.unreadWrites, func(write *transactionalWrite) bool {
+		isRead := write.isDone && write.endOffset <= p.transactions.readOffset
 		if isRead {
 			write.release()
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 // writeOrder makes requests that change the same offset submit their writes in the order of their arrival. Their
-// waits for the shard's load and for confirmations end in any order, and a client that has abandoned one request
+// waits for the offsets partition's load and for confirmations end in any order, and a client that has abandoned one request
 // sends the next on another connection.
 type writeOrder struct {
 	mutex   sync.Mutex
@@ -90,14 +90,14 @@ func (o *writeOrder) registerScopes(scopes []writeScope) *orderedWrite {
 
 // awaitPredecessors returns 0 once every earlier request in write's scopes has submitted its write or failed, or an
 // error code after requestTimeout. The caller does not hold the mutex.
-func (s *shard) awaitPredecessors(ctx context.Context, write *orderedWrite) int16 {
+func (p *offsetsPartition) awaitPredecessors(ctx context.Context, write *orderedWrite) int16 {
 	if len(write.predecessors) == 0 {
 		return 0
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	for released := range write.predecessors {
-		if _, isDone := await(ctx, s, released); !isDone {
+		if _, isDone := await(ctx, p, released); !isDone {
 			return kerr.CoordinatorLoadInProgress.Code
 		}
 	}
@@ -105,16 +105,16 @@ func (s *shard) awaitPredecessors(ctx context.Context, write *orderedWrite) int1
 }
 
 // awaitEarlierWrites is awaitPredecessors for a request that also needs their writes applied to memory.
-func (s *shard) awaitEarlierWrites(ctx context.Context, write *orderedWrite) int16 {
-	if code := s.awaitPredecessors(ctx, write); code != 0 {
+func (p *offsetsPartition) awaitEarlierWrites(ctx context.Context, write *orderedWrite) int16 {
+	if code := p.awaitPredecessors(ctx, write); code != 0 {
 		return code
 	}
-	s.mutex.Lock()
-	lastWrite := s.lastWrite
-	s.mutex.Unlock()
+	p.mutex.Lock()
+	lastWrite := p.lastWrite
+	p.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if _, isDone := await(ctx, s, lastWrite); !isDone {
+	if _, isDone := await(ctx, p, lastWrite); !isDone {
 		return kerr.NotCoordinator.Code
 	}
 	return 0

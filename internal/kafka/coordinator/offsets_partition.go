@@ -19,13 +19,13 @@ import (
 // outcome is known for as long as the term lasts.
 const appendTimeout = time.Minute
 
-// shard is the state of one log group of the offsets topic during one term.
-type shard struct {
+// offsetsPartition is the state of one log group of the offsets topic during one term.
+type offsetsPartition struct {
 	node     Node
 	logger   *slog.Logger
 	logGroup ids.Group
 	termWrites
-	// ctx ends, under mutex, when the shard closes. A closed shard acknowledges nothing, because its
+	// ctx ends, under mutex, when the offsets partition closes. A closed offsets partition acknowledges nothing, because its
 	// replacement may have loaded the log before the write committed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -43,63 +43,63 @@ type shard struct {
 	sweepQueue   []string  // the consumer groups that it has yet to visit
 }
 
-func newShard(n Node, logger *slog.Logger, logGroup ids.Group, writes termWrites) *shard {
-	s := &shard{
+func newPartition(n Node, logger *slog.Logger, logGroup ids.Group, writes termWrites) *offsetsPartition {
+	p := &offsetsPartition{
 		node: n, logger: logger, logGroup: logGroup, termWrites: writes,
 		loaded: make(chan struct{}), subscriptionRead: make(chan struct{}, 1), groups: map[string]*group{},
 	}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
-	return s
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	return p
 }
 
-func (s *shard) close() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.cancel()
+func (p *offsetsPartition) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.cancel()
 }
 
 // lockWhenLoaded returns 0 with the mutex held, or an error code without it.
-func (s *shard) lockWhenLoaded(ctx context.Context) int16 {
+func (p *offsetsPartition) lockWhenLoaded(ctx context.Context) int16 {
 	select {
-	case <-s.loaded:
-	case <-s.ctx.Done():
+	case <-p.loaded:
+	case <-p.ctx.Done():
 	case <-ctx.Done():
 		return kerr.NotCoordinator.Code
 	case <-time.After(requestTimeout):
 		return kerr.CoordinatorLoadInProgress.Code
 	}
-	s.mutex.Lock()
-	if s.ctx.Err() != nil {
-		s.mutex.Unlock()
+	p.mutex.Lock()
+	if p.ctx.Err() != nil {
+		p.mutex.Unlock()
 		return kerr.NotCoordinator.Code
 	}
 	return 0
 }
 
 // confirmTerm returns the log's position once a majority has confirmed that this node leads in the term.
-func (s *shard) confirmTerm(ctx context.Context) (node.Position, error) {
+func (p *offsetsPartition) confirmTerm(ctx context.Context) (node.Position, error) {
 	result, err := node.Await(ctx, func(done func(node.LookupResult)) {
-		s.node.StartLookup(&node.Lookup{Group: s.logGroup, Consistency: node.Linearizable, Term: int64(s.term), Done: done})
+		p.node.StartLookup(&node.Lookup{Group: p.logGroup, Consistency: node.Linearizable, Term: int64(p.term), Done: done})
 	})
 	return result.Position, errors.Join(err, result.Err)
 }
 
 // relockAfterConfirming releases the mutex while it confirms the term. After it returns 0, memory reflects
 // every write that any coordinator acknowledged before the call. It holds the mutex again in any case.
-func (s *shard) relockAfterConfirming(ctx context.Context) int16 {
-	s.mutex.Unlock()
-	position, err := s.confirmTerm(ctx)
-	s.mutex.Lock()
-	if code := s.awaitMarkers(ctx, position.LogEnd); code != 0 {
+func (p *offsetsPartition) relockAfterConfirming(ctx context.Context) int16 {
+	p.mutex.Unlock()
+	position, err := p.confirmTerm(ctx)
+	p.mutex.Lock()
+	if code := p.awaitMarkers(ctx, position.LogEnd); code != 0 {
 		return code
 	}
-	if err != nil || s.ctx.Err() != nil {
+	if err != nil || p.ctx.Err() != nil {
 		return kerr.NotCoordinator.Code
 	}
 	return 0
 }
 
-// isMembershipRefusal reports whether code depends on the shard's memory, and ends a consumer, its membership or its commit.
+// isMembershipRefusal reports whether code depends on the offsets partition's memory, and ends a consumer, its membership or its commit.
 func isMembershipRefusal(code int16) bool {
 	switch code {
 	case kerr.FencedInstanceID.Code, kerr.UnknownMemberID.Code, kerr.IllegalGeneration.Code,
@@ -112,40 +112,40 @@ func isMembershipRefusal(code int16) bool {
 
 // confirmRefusal returns code, or NOT_COORDINATOR for a membership refusal in a term that no majority confirms: a
 // successor may have admitted the member. The caller does not hold the mutex.
-func (s *shard) confirmRefusal(ctx context.Context, code int16) int16 {
+func (p *offsetsPartition) confirmRefusal(ctx context.Context, code int16) int16 {
 	if !isMembershipRefusal(code) {
 		return code
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if _, err := s.confirmTerm(ctx); err != nil {
+	if _, err := p.confirmTerm(ctx); err != nil {
 		return kerr.NotCoordinator.Code
 	}
 	return code
 }
 
-// load reads the log, and retries until it succeeds or the shard closes.
-func (s *shard) load() {
+// load reads the log, and retries until it succeeds or the offsets partition closes.
+func (p *offsetsPartition) load() {
 	for {
-		err := s.readLog()
+		err := p.readLog()
 		if err == nil {
-			err = s.resetRestoredGroups()
+			err = p.resetRestoredGroups()
 		}
 		if err == nil {
 			break
 		}
 		retryDelay := tickInterval
 		if errors.Is(err, errBadRecord) {
-			s.logger.Error("cannot load consumer groups", "group", s.logGroup, "error", err)
+			p.logger.Error("cannot load consumer groups", "group", p.logGroup, "error", err)
 			retryDelay = sweepInterval
 		}
-		if !retry.Sleep(s.ctx, retryDelay) {
+		if !retry.Sleep(p.ctx, retryDelay) {
 			return
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, g := range s.groups {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, g := range p.groups {
 		for _, m := range g.members {
 			m.renewSession(time.Now())
 		}
@@ -154,26 +154,26 @@ func (s *shard) load() {
 		}
 		g.removeIfUnused()
 	}
-	s.isLoaded = true
-	s.startMarkerReader()
-	close(s.loaded)
+	p.isLoaded = true
+	p.startMarkerReader()
+	close(p.loaded)
 }
 
-// write appends a consumer group's records atomically; the caller holds the mutex. Unless the shard closes
+// write appends a consumer group's records atomically; the caller holds the mutex. Unless the offsets partition closes
 // first, finish runs with the mutex held, in the order of the writes, and with code 0 if they committed.
 // Each record then has only its Offset, and the channel receives the same code.
 func (g *group) write(records []batch.Record, finish func(code int16)) <-chan int16 {
-	s := g.shard
+	p := g.partition
 	now := time.Now().UnixMilli()
 	for index := range records {
 		records[index].Timestamp = now
 	}
 	results, codes := make(chan node.AppendResult, 1), make(chan int16, 1)
-	previousWrite, thisWrite := s.lastWrite, make(chan struct{})
-	s.lastWrite = thisWrite
+	previousWrite, thisWrite := p.lastWrite, make(chan struct{})
+	p.lastWrite = thisWrite
 	g.pendingWriteCount++
-	s.node.Append(&node.AppendRequest{
-		Group: s.logGroup, Batch: batch.Build(records), RequiredTerm: s.term, Timeout: appendTimeout,
+	p.node.Append(&node.AppendRequest{
+		Group: p.logGroup, Batch: batch.Build(records), RequiredTerm: p.term, Timeout: appendTimeout,
 		Done: func(result node.AppendResult) { results <- result },
 	})
 	clear(records) // no memory budget covers the keys and values while earlier writes are pending
@@ -181,9 +181,9 @@ func (g *group) write(records []batch.Record, finish func(code int16)) <-chan in
 		defer close(thisWrite)
 		result := <-results
 		<-previousWrite
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if !s.recordOutcome(result) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if !p.recordOutcome(result) {
 			return
 		}
 		code := getWriteCode(result.Err)
@@ -197,15 +197,15 @@ func (g *group) write(records []batch.Record, finish func(code int16)) <-chan in
 	return codes
 }
 
-// recordOutcome notes the result of an append, and reports whether the shard is still open. It requires the mutex.
-func (s *shard) recordOutcome(result node.AppendResult) bool {
+// recordOutcome notes the result of an append, and reports whether the offsets partition is still open. It requires the mutex.
+func (p *offsetsPartition) recordOutcome(result node.AppendResult) bool {
 	if result.Err == nil {
-		s.knownLogEnd = max(s.knownLogEnd, result.BaseOffset)
+		p.knownLogEnd = max(p.knownLogEnd, result.BaseOffset)
 	} else if errors.Is(result.Err, node.ErrOutcomeUnknown) {
-		s.hasUnknownOutcome.Store(true)
-		s.cancel() // memory may differ from the log
+		p.hasUnknownOutcome.Store(true)
+		p.cancel() // memory may differ from the log
 	}
-	return s.ctx.Err() == nil
+	return p.ctx.Err() == nil
 }
 
 func getWriteCode(err error) int16 {
@@ -219,33 +219,33 @@ func getWriteCode(err error) int16 {
 }
 
 // awaitWrite returns the code of a write. The caller does not hold the mutex.
-func (s *shard) awaitWrite(ctx context.Context, codes <-chan int16) int16 {
+func (p *offsetsPartition) awaitWrite(ctx context.Context, codes <-chan int16) int16 {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if code, isDone := await(ctx, s, codes); isDone {
+	if code, isDone := await(ctx, p, codes); isDone {
 		return code
 	}
 	return kerr.NotCoordinator.Code
 }
 
-// await receives from results, unless ctx ends or the shard closes first.
-func await[Result any](ctx context.Context, s *shard, results <-chan Result) (result Result, isDone bool) {
+// await receives from results, unless ctx ends or the offsets partition closes first.
+func await[Result any](ctx context.Context, p *offsetsPartition, results <-chan Result) (result Result, isDone bool) {
 	select {
 	case result = <-results:
 		return result, true
 	case <-ctx.Done():
-	case <-s.ctx.Done():
+	case <-p.ctx.Done():
 	}
 	return result, false
 }
 
-func (s *shard) expireGroups(now time.Time) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isLoaded || s.ctx.Err() != nil {
+func (p *offsetsPartition) expireGroups(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isLoaded || p.ctx.Err() != nil {
 		return
 	}
-	for _, g := range s.groups {
+	for _, g := range p.groups {
 		if len(g.members)+len(g.invitedMembers) > 0 {
 			g.expireMembers(now)
 		}
@@ -254,5 +254,5 @@ func (s *shard) expireGroups(now time.Time) {
 		}
 		g.removeIfUnused()
 	}
-	s.sweepGroups(now)
+	p.sweepGroups(now)
 }
