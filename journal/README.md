@@ -89,6 +89,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [filtered-reads](filtered-reads.md): Reads by key and time use HTTP.
 - [append-health](append-health.md): The status reports failing appends, whatever the cause.
 - [consumer-protocol](consumer-protocol.md): KIP-848, its assignors, and offsets in transactions.
+- [fetch-sessions](fetch-sessions.md): Sessions per connection, and the cost that remains for an idle partition.
 - [consumer-lag-and-dashboard](consumer-lag-and-dashboard.md): Consumer lag, topic rates, and a dashboard that shows when it is out of date.
 
 ## Testing and measurement

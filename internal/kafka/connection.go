@@ -72,6 +72,9 @@ type connection struct {
 	// The reservations of the current request. An admitted Produce takes the bytes of appendMemory with it.
 	appendMemory, requestMemory, responseMemory memory.Reservation
 	hasRequestMemory                            bool // the current request exceeds unreservedRequestBytes
+	// sessionMemory covers fetchSession between requests too.
+	sessionMemory memory.Reservation
+	fetchSession  fetchSession
 	// uploadMemory is the reservation that is receiving a request of uploadBytes, or nil.
 	uploadMemory *memory.Reservation
 	uploadBytes  int
@@ -85,6 +88,7 @@ func newConnection(server *Server, conn *loop.Socket) *connection {
 	c.appendMemory = server.config.Memory.Appends.NewReservation(uploadClient{c})
 	c.requestMemory = server.config.Memory.Requests.NewReservation(uploadClient{c})
 	c.responseMemory = server.config.Memory.Responses.NewReservation(c)
+	c.sessionMemory = server.config.Memory.FetchSessions.NewReservation(c)
 	c.socket = &socket{Socket: conn, onInputDrained: c.handleInputDrained, totalRetainedBytes: &server.retainedInputBytes}
 	c.stream, c.output = c.socket, conn
 	c.responses.changed.L = &c.responses.mutex
@@ -117,6 +121,7 @@ func (c *connection) finishServing(err error) {
 	if errors.Is(err, errResponseNotSent) && c.principal != nil {
 		c.drainRequests()
 	}
+	c.closeFetchSession()
 	c.submitAppends()
 	c.socket.LeaveLoop()
 	c.responses.waitUntilEmpty()

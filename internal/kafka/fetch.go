@@ -79,11 +79,11 @@ func (p *fetchPlan) listLaggingPreferences(groups []node.GroupRead) (nodes []ids
 
 var errRepeatedPartition = refuse(kerr.InvalidRequest, "the request lists the partition twice")
 
-// handleFetch serves full fetches; it declines fetch sessions by answering with session ID 0. It may run on the loop.
+// handleFetch may run on the loop.
 func (c *call) handleFetch(request *kmsg.FetchRequest) error {
 	c.suspendDeadline()
-	if request.SessionID != 0 {
-		c.output.writeMessage(&kmsg.FetchResponse{ErrorCode: kerr.FetchSessionIDNotFound.Code}, c.version)
+	if code := c.applyFetchSession(request); code != 0 {
+		c.output.writeMessage(&kmsg.FetchResponse{ErrorCode: code}, c.version)
 		return nil
 	}
 	c.limitFetch(request)
@@ -105,12 +105,13 @@ func (c *call) handleFetch(request *kmsg.FetchRequest) error {
 	})
 	c.waitForSuccessors(groups)
 	c.delayReturnToLeader(request, groups)
-	copiedBytes += len(plan.partitions)*fetchPartitionBytes + len(request.Topics)*fetchTopicBytes
+	listed := c.fetchSession.omitUnchanged(request, plan.partitions, groups)
+	copiedBytes += len(listed)*fetchPartitionBytes + len(request.Topics)*fetchTopicBytes
 	if copiedBytes > maxLoopResponseBytes {
 		c.socket.LeaveLoop()
 	}
 	c.output.borrowBuffer(copiedBytes)
-	c.encodeFetch(request, plan.partitions, groups)
+	c.encodeFetch(request, listed, groups)
 	c.output.retainedBytes = c.output.sharedBytes
 	if c.ctx.Err() == nil { // otherwise awaitRead may have left the read with the node
 		plan.release()
@@ -307,7 +308,7 @@ func (c *call) encodeFetch(request *kmsg.FetchRequest, partitions []fetchPartiti
 	e.writeInt32(c.chargeFetch(groups)) // throttle time
 	if c.version >= 7 {
 		e.writeInt16(0) // error code
-		e.writeInt32(0) // session ID
+		e.writeInt32(c.fetchSession.id)
 	}
 	var hints leaderHints
 	e.writeLength(len(request.Topics))

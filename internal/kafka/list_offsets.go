@@ -15,8 +15,8 @@ const (
 	timestampEarliest = -2
 	timestampMaximum  = -3
 	// Without tiered storage, the earliest local offset is the earliest, and the other two do not exist.
-	timestampEarliestLocal = -4
-	timestampLatestTiered = -5
+	timestampEarliestLocal         = -4
+	timestampLatestTiered          = -5
 	timestampEarliestPendingUpload = -6
 )
 

@@ -44,7 +44,7 @@ func (c *ceiling) applyHeadroom(headroomBytes int, now time.Time) {
 		c.headroomBytes, c.peakTime = headroomBytes, now
 	}
 	c.budgets.Appends.resizeLargePool(c.headroomBytes, 2)
-	for _, budget := range []*Budget{c.budgets.Requests, c.budgets.Responses, c.budgets.ForwardedReads, c.budgets.Admin} {
+	for _, budget := range []*Budget{c.budgets.Requests, c.budgets.Responses, c.budgets.ForwardedReads, c.budgets.Admin, c.budgets.FetchSessions} {
 		budget.resizeLargePool(min(c.headroomBytes, c.headroomBytes/2), 4)
 	}
 }

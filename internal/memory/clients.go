@@ -17,6 +17,8 @@ type ClientBudgets struct {
 	ForwardedReads *Budget
 	// Admin covers the bodies of admin requests, which may run for minutes.
 	Admin *Budget
+	// FetchSessions covers the partition lists that Kafka connections keep between fetches. Nothing waits for it.
+	FetchSessions *Budget
 }
 
 // NewClientBudgets returns the budgets of a process that is limited to memoryLimitBytes.
@@ -28,6 +30,7 @@ func NewClientBudgets(memoryLimitBytes int64) *ClientBudgets {
 		Requests:       NewBudget(Limits{SmallPoolBytes: total / 32, LargePoolBytes: total / 16, SlowDuration: slowUpload}),
 		Responses:      NewBudget(Limits{SmallPoolBytes: total / 32 * 5, LargePoolBytes: total / 8, SlowDuration: slowDownload, IdlePercent: 80}),
 		ForwardedReads: NewBudget(Limits{SmallPoolBytes: total / 64, LargePoolBytes: total / 16}),
+		FetchSessions:  NewBudget(Limits{SmallPoolBytes: total / 64, LargePoolBytes: total / 32}),
 		Admin:          NewBudget(Limits{SmallPoolBytes: total / 64, LargePoolBytes: total / 8}),
 	}
 }

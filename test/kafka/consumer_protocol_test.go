@@ -52,8 +52,10 @@ func (o *ownershipChecker) startConsumer(options ...kgo.Opt) *kgo.Client {
 func (o *ownershipChecker) waitForBalance(admin *kgo.Client, groupType string, clients ...*kgo.Client) {
 	o.cluster.WaitUntil(fmt.Sprintf("%d members of a %s group share 6 partitions", len(clients), groupType), func(ctx context.Context) error {
 		request := &kmsg.ListGroupsRequest{StatesFilter: []string{"Stable"}, TypesFilter: []string{groupType}}
-		if listed, err := request.RequestWith(ctx, admin); err != nil || len(listed.Groups) != 1 {
-			return fmt.Errorf("ListGroups returned %+v and error %v", listed, err)
+		if listed, err := request.RequestWith(ctx, admin); err != nil {
+			return err
+		} else if len(listed.Groups) != 1 {
+			return fmt.Errorf("ListGroups returned %+v", listed)
 		}
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
