@@ -5,11 +5,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
 
+	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/node"
 )
@@ -186,4 +189,56 @@ func TestConsumerOfARecreatedTopicReleasesItBeforeItCommits(t *testing.T) {
 	requireCode(t, kerr.UnknownTopicOrPartition, c.commit(100))
 	c.waitForPartitions(2)
 	requireCode(t, nil, c.commit(1))
+}
+
+func TestRegexSubscriptionMatchesOnlyTopicsThatTheUserMayDescribe(t *testing.T) {
+	t.Parallel()
+	h := startSecureHarness(t)
+	h.createTopic("salaries", 2, nil)
+	h.execute(controller.Command{AddACL: &controller.ACL{User: testUser, Right: auth.Consume, TopicPrefix: testGroup}})
+	c := &protocolConsumer{regex: new(".*"), consumer: &consumer{client: h.connectTLS(h.userConfig), memberID: "a", rebalanceTimeoutMillis: 600_000}}
+	requireCode(t, nil, c.logIn(plain.Auth{User: testUser, Pass: testPassword}.AsMechanism(), 1))
+	exchange[*kmsg.FindCoordinatorResponse](c.client, &kmsg.FindCoordinatorRequest{Version: 6, CoordinatorKeys: []string{testGroup}})
+	c.waitForPartitions(3)
+	request := c.newHeartbeat()
+	request.SubscribedTopicNames = []string{"salaries"}
+	requireCode(t, kerr.TopicAuthorizationFailed, exchange[*kmsg.ConsumerGroupHeartbeatResponse](c.client, request).ErrorCode)
+	h.execute(controller.Command{AddACL: &controller.ACL{User: testUser, Right: auth.Consume, TopicPrefix: "salaries"}})
+	c.waitForPartitions(5)
+}
+
+func TestRestoreReplacesConsumerProtocolMembersWithFallbackOffsets(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t)
+	old := h.newProtocolConsumer("old")
+	h.node.clockError.Store(int64(time.Hour))
+	old.waitForPartitions(3)
+	h.node.clockError.Store(0)
+	restored := *h.node.GetCatalog()
+	restored.Restore = controller.RestoreState{BackupID: "backup", NextGroup: restored.NextGroup, IsFinished: true, FinishMillis: time.Now().Add(-time.Minute).UnixMilli()}
+	h.node.catalog.Store(&restored)
+	h.node.logStart.Store(restoredLogStart)
+	h.node.electLeader(1)
+	requireCode(t, kerr.UnknownMemberID, old.exchangeHeartbeat())
+	h.node.electLeader(1)
+	restarted := h.newProtocolConsumer("restarted")
+	restarted.waitForPartitions(3)
+	offsets := exchange[*kmsg.OffsetFetchResponse](restarted.client, &kmsg.OffsetFetchRequest{Version: 7, Group: testGroup})
+	require.EqualValues(t, restoredLogStart, offsets.Topics[0].Partitions[0].Offset)
+}
+
+func TestEmptyConsumerProtocolGroupIsDeletedForGood(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t)
+	c := h.newProtocolConsumer("a")
+	c.waitForPartitions(3)
+	requireCode(t, nil, c.commit(1))
+	deletion := &kmsg.OffsetDeleteRequest{Group: testGroup, Topics: []kmsg.OffsetDeleteRequestTopic{{Topic: testTopic, Partitions: []kmsg.OffsetDeleteRequestTopicPartition{{}}}}}
+	requireCode(t, kerr.GroupSubscribedToTopic, exchange[*kmsg.OffsetDeleteResponse](c.client, deletion).Topics[0].Partitions[0].ErrorCode)
+	require.Len(t, c.describeGroup().Members, 1)
+	c.generation = -1
+	requireCode(t, nil, c.exchangeHeartbeat())
+	requireCode(t, nil, exchange[*kmsg.DeleteGroupsResponse](c.client, &kmsg.DeleteGroupsRequest{Version: 3, Groups: []string{testGroup}}).Groups[0].ErrorCode)
+	h.node.electLeader(1)
+	require.Empty(t, exchange[*kmsg.ListGroupsResponse](c.client, &kmsg.ListGroupsRequest{Version: 5}).Groups)
 }

@@ -67,7 +67,7 @@ func listAPIs() map[int16]api {
 		kmsg.AlterConfigs:               {0, 2, names, respondWith((*call).handleAlterConfigs)},
 		kmsg.SASLAuthenticate:           {0, 2, small, encodeWith((*call).handleSASLAuthenticate)},
 		kmsg.CreatePartitions:           {0, 3, names, respondWith((*call).handleCreatePartitions)},
-		kmsg.DeleteGroups:               {0, 2, names, respondWith((*call).handleDeleteGroups)},
+		kmsg.DeleteGroups:               {0, 3, names, respondWith((*call).handleDeleteGroups)},
 		kmsg.IncrementalAlterConfigs:    {0, 1, names, respondWith((*call).handleIncrementalAlterConfigs)},
 		kmsg.ListPartitionReassignments: {0, 0, names, respondWith((*call).handleListPartitionReassignments)},
 		kmsg.OffsetDelete:               {0, 0, names, respondWith((*call).handleOffsetDelete)},
