@@ -1,0 +1,79 @@
+# Judging a leader by the time in which appends would miss the target
+
+A node that stalled for 100 to 350 ms every 1.5 s kept its groups, and clients kept sending to a node that had none
+([stepdown-diagnosis.md](stepdown-diagnosis.md)). Real-process figures here are single runs on a shared, saturated 32-core host: diagnosis, not benchmarks.
+
+## What is measured
+
+| Option | Verdict |
+|---|---|
+| The share of commits above the target | Not built. It saw a third of the stalled time in the diagnosis, includes slow followers that a successor would have too, and is undefined without groups |
+| Kernel receive timestamps of requests | Not built. It fixes only the first of those three |
+| The share of **time** in which an arriving append would miss | Chosen. Open-loop arrivals do not depend on the node's state, so the two shares are equal. The loop's lateness covers the wait in the kernel |
+
+The inputs existed already: the lateness of each tick, and the pings on the live lane. A wait counts from its start until two thirds of the target
+before its end. A link counts by its excess over its recent minimum, and the node takes the lower median of its links. The local disk is no input,
+because two followers commit without it; a disk that stays slow is still `overload`.
+
+A leader omits its two worst seconds, and a successor omits nothing. That asymmetry keeps a common fault from moving groups at its
+onset, when one node has had three stalls and another two. Windows of 10 and 30 s find frequent and rare stalls.
+
+The share travels in peer message 15: one varint, in millionths, once a second while it is above 0, and only to a process that supports version 5.
+A peer of 0.4.0 is judged by its link, less this node's own stalls. It sees an unfit node's election backoff, so it gives it no groups.
+
+## Results in virtual time
+
+`test/sim/gray_failure_test.go`: three nodes, six groups. In each case the node leads nothing by the time given, and 99% of the appends then meet 50 ms.
+
+| Fault | Asserted time |
+|---|---|
+| Stalls of 100 to 350 ms per 1.5 s, of 80 to 120 ms per second, or of 50 to 70 ms per 150 ms; 5% of frames retransmitted; a disk with 60 ms | 10 s |
+| 1% of frames retransmitted | 20 s |
+| Stalls of 400 to 550 ms per 6 s | 25 s |
+
+**The control found a bug in an older rule.** With the same fault on all nodes, 8 of 70 runs moved groups, all for `slow link` under packet loss: three probes
+in a row had passed by chance. That rule now also needs the miss shares to agree, and 0 of 140 runs moved a group.
+
+A node that becomes unfit within a minute of receiving a group keeps it for that minute. A stall is no forced stepdown, so the flap limit applies.
+
+## Moving the clients
+
+Three nodes, 240 groups, two producers at 10 records/s, so that each uses a partition once in 24 s. One node stalls as above, and leads nothing 5 to 6 s after its first stall.
+
+| Last request to that node, from its first stall | Every redirect has a hint | One redirect per connection and 10 s has none |
+|---|---|---|
+| franz-go | 28 s | 5 s |
+| Java | 7 s | 6 s |
+| librdkafka | 6 s | 6 s |
+
+The guess that librdkafka behaves like franz-go was wrong: it moves all partitions despite a hint. The hint is omitted only after the transfers have ended,
+because franz-go postpones a second refresh for 5 s.
+
+## Balance
+
+One load figure let idle leaders offset busy ones, and a busy node did not balance at all. Traffic and count are now separate conditions.
+Senders take turns, so that a returning node's heartbeats show one sender's groups before the next decides.
+
+| Attempt, on three nodes with Zipf traffic and one that leads nothing | Result |
+|---|---|
+| Busy groups first | The traffic was even and the count 88% off: no quiet group could follow without undoing it |
+| Quiet groups first | Both senders gave their busiest group in the same round, and the traffic was 35% off |
+| Also a phase per sender | Within the test's 30% and 40%. Chosen |
+
+In a model of the planners alone, with every leader in one of three racks and 20% of noise on each rate (`leadership/balance_test.go`):
+
+| Nodes, groups | Busiest node after 60 s, as a multiple of the mean | Transfers by then | In the next 90 s |
+|---|---|---|---|
+| 6, 280 | 1.06 | 213 | 7 |
+| 60, 2,000 | 1.19 | 1,449 | 6 |
+| 600, 20,000 | 1.21 | 12,995 | 0 |
+
+The model starts without an election backoff. After a rolling restart, the last rack first waits for its own, and one rack may lead everything until then.
+
+## What remains
+
+- **The older detectors remain.** The sample histories also extend timeouts, set the WAL's priority and fill the heartbeats that 0.4.0 reads. `LinkProber`
+  finds a narrow link, which a node without groups does not fill, and a transfer cannot pass its queue.
+- **Loss on client links alone is not measured.** The sockets' retransmission counters would show only the direction toward the client, and nothing on a node without groups.
+- **Busy successors take nothing.** In a run of `gray_rack` whose p99 was over 400 ms before any fault, the stalling node missed 14 to 22% of the time and kept its groups.
+- In a mixed cluster, a node of 0.4.0 that stalls keeps its groups, and a new node does not detect its own packet loss if most of its peers are old.
