@@ -75,26 +75,27 @@ linters:
           deny:
             - {pkg: pacelog/internal/node/datadir, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/walwriter, desc: is in a higher layer}
+            - {pkg: pacelog/internal/node/diskcosts, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/diskspace, desc: is in a higher layer}
         node-disk:
-          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace}/**", "!$test"]
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskcosts,diskspace}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/node/peers, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/rpc, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/rounds, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/batching, desc: is in a higher layer}
         node-network:
-          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching}/**", "!$test"]
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskcosts,diskspace,peers,rpc,rounds,batching}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/node/group, desc: is in a higher layer}
         node-group:
-          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group}/**", "!$test"]
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskcosts,diskspace,peers,rpc,rounds,batching,group}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/node/routing, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/indirect, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/rollback, desc: is in a higher layer}
         node-cluster:
-          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback}/**", "!$test"]
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskcosts,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/node/stores, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/flush, desc: is in a higher layer}
@@ -104,13 +105,13 @@ linters:
             - {pkg: pacelog/internal/node/backfill, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/producers, desc: is in a higher layer}
         node-stores:
-          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,deferral,compactor,scrub,backfill,producers}/**", "!$test"]
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskcosts,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,deferral,compactor,scrub,backfill,producers}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/node/health, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/access, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/admission, desc: is in a higher layer}
         node-checks:
-          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,deferral,compactor,scrub,backfill,producers,health,access,admission}/**", "!$test"]
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskcosts,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,deferral,compactor,scrub,backfill,producers,health,access,admission}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/node/appends, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/reads, desc: is in a higher layer}
@@ -118,7 +119,7 @@ linters:
             - {pkg: pacelog/internal/node/grouploads, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/leaders, desc: is in a higher layer}
         node-requests:
-          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,deferral,compactor,scrub,backfill,producers,health,access,admission,appends,reads,retention,leaders,grouploads}/**", "!$test"]
+          files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskcosts,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,deferral,compactor,scrub,backfill,producers,health,access,admission,appends,reads,retention,leaders,grouploads}/**", "!$test"]
           deny:
             - {pkg: pacelog/internal/node/metadata, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/replicas, desc: is in a higher layer}

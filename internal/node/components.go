@@ -10,6 +10,7 @@ import (
 	"pacelog/internal/node/compactor"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/deferral"
+	"pacelog/internal/node/diskcosts"
 	"pacelog/internal/node/diskspace"
 	"pacelog/internal/node/flush"
 	"pacelog/internal/node/group"
@@ -63,6 +64,7 @@ type components struct {
 	deferral  deferral.Manager
 	compactor compactor.Runner
 	scrubber  scrub.Scrubber
+	costs     diskcosts.Keeper
 	backfill  backfill.Coordinator
 	producers producers.Manager
 	health    health.Monitor
@@ -144,6 +146,9 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 	n.compactor.Init(n.process, compactor.Dependencies{
 		Scheduler: n.scheduler, Disk: &n.disk, Stores: &n.stores, Flusher: &n.flusher, Backfill: &n.backfill,
 		Health: &n.health, Peers: &n.peers, Deferral: &n.deferral,
+	})
+	n.costs.Init(n.process, diskcosts.Dependencies{
+		FS: environment.FS, Scheduler: n.scheduler, Directory: &n.directory, Disk: &n.disk, Events: n.events,
 	})
 	n.scrubber.Init(n.process, scrub.Dependencies{
 		CatchUp: n.catchUp, FS: environment.FS, Directory: &n.directory, Disk: &n.disk, Groups: &n.groups,

@@ -61,6 +61,7 @@ func (n *Node) tick() {
 	n.loads.TickLoads()
 	n.metadata.TickCommands()
 	n.disk.PollDisk()
+	n.costs.TickCosts()
 	n.replicas.TickMaintenance()
 	n.deferral.TickDeferral()
 	n.stores.DeleteNextFile()

@@ -134,7 +134,7 @@ func (s *server) findUnfinishedWork() (problem string) {
 	}
 	// A directory per replica, and a WAL, in the directory of the current incarnation.
 	expectedPrefixes := []string{"/identity"}
-	for _, name := range []string{"identity", "marker-", "scrub", "wal/"} {
+	for _, name := range []string{"device", "identity", "marker-", "scrub", "wal/"} {
 		expectedPrefixes = append(expectedPrefixes, fmt.Sprintf("/data-%016x/%s", s.getIncarnation(), name))
 	}
 	p.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
