@@ -242,3 +242,18 @@ func TestEmptyConsumerProtocolGroupIsDeletedForGood(t *testing.T) {
 	h.node.electLeader(1)
 	require.Empty(t, exchange[*kmsg.ListGroupsResponse](c.client, &kmsg.ListGroupsRequest{Version: 5}).Groups)
 }
+
+func TestSuccessorOfAClassicStaticMemberInheritsNoJoinDeadline(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t)
+	other, old, successor := h.newProtocolConsumer("other"), h.newConsumer(), h.newProtocolConsumer("successor")
+	old.instanceID, successor.instanceID, old.rebalanceTimeoutMillis = new("instance"), new("instance"), 2000
+	other.waitForPartitions(3)
+	requireCode(t, nil, old.join().ErrorCode)
+	other.waitForPartitions(2)
+	other.waitForPartitions(2)
+	old.waitForRebalance()
+	successor.waitForPartitions(1)
+	time.Sleep(2500 * time.Millisecond)
+	requireCode(t, nil, successor.exchangeHeartbeat())
+}

@@ -131,6 +131,7 @@ func TestTransactionalOffsetsSurviveCoordinatorChanges(t *testing.T) {
 	p.requireStableOffset(10)
 
 	require.NoError(t, p.addOffset(30, "", -1))
+	cluster.MustRun("", "topic", "compact", "__consumer_offsets", "--retain", "0", "--force") // neither the aborted nor the pending offset may replace 10
 	restartCoordinator(t, cluster, p.client, p.name)
 	p.requireUnstableOffset(10)
 	p.endTransaction(true)

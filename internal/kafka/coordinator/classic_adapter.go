@@ -105,9 +105,7 @@ func (c *consumerMembership) handleClassicJoin(request *kmsg.JoinGroupRequest, c
 		return RefuseJoin(code, request.MemberID)
 	}
 	g.deleteInvitation(memberID)
-	if m.renewSession(now); len(m.Revoking) == 0 {
-		m.revocationDeadline = time.Time{}
-	}
+	m.renewSession(now)
 	c.updateTargets()
 	c.reconcileMember(m, m.Epoch, owned, true)
 	return &kmsg.JoinGroupResponse{Generation: m.Epoch, ProtocolType: new(consumerProtocolType), Protocol: new(request.Protocols[0].Name), MemberID: m.id}

@@ -115,6 +115,7 @@ func (c *consumerMembership) reconcileMember(m *consumerMember, knownEpoch int32
 		}
 		c.releaseRevoking(m)
 	}
+	m.revocationDeadline = time.Time{} // a classic member has joined, or been replaced
 	if revoked := m.Assigned.getDifference(m.Target); len(revoked) > 0 {
 		m.Assigned, m.Revoking, m.isAssignmentSent = m.Assigned.getDifference(revoked), revoked, false
 		m.startRevocationTimer(time.Now())
