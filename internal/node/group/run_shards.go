@@ -60,7 +60,10 @@ func (t *Table) runIsolated(shards []*Shard, threadCount int, runShard func(inde
 	for _, s := range shards {
 		s.isolateOutput()
 	}
-	t.Loop.RunParallel(len(shards), threadCount, runShard)
+	t.Loop.RunParallel(len(shards), threadCount, func(index int) {
+		runShard(index)
+		shards[index].buffers.part.Finish()
+	})
 	for _, s := range shards {
 		s.mergeState()
 	}

@@ -1,6 +1,8 @@
 package walwriter
 
 import (
+	"slices"
+
 	"pacelog/internal/wire"
 )
 
@@ -14,7 +16,7 @@ const (
 	maxKeptPartBytes = 1 << 20
 )
 
-// Part collects records of the open write on one thread, between Writer.OpenPart and Writer.MergePart. Its methods
+// Part collects records of the open write on one thread, between Writer.OpenPart and Finish. Its other methods
 // are those of Writer.
 type Part struct {
 	writer        *Writer
@@ -22,20 +24,37 @@ type Part struct {
 	recordStart   int
 	omittedBytes  int
 	reportedBytes int // its share of Writer.partBytes
+	offset        int // in the open write, from Finish on
+	isCopied      bool
 	isNeeded      bool
 	waiters       []SyncWaiter
 }
 
-// OpenPart prepares p, which is new or merged. No write may start before MergePart.
+// OpenPart prepares p, which is new or merged. The writer takes no other record until all open parts are merged.
 func (w *Writer) OpenPart(p *Part) {
 	w.openPartOffsets = append(w.openPartOffsets, 0)
 	p.writer, p.records.Origin = w, len(w.openPartOffsets)<<partShift
+	w.partEnd.Store(int64(len(w.open.Buffer)))
 }
 
-// MergePart appends the records of p to the open write.
+// Finish reserves the part's range of the open write. If the buffer has room, it also copies the records there, while
+// this thread has them in its cache.
+func (p *Part) Finish() {
+	size, open := len(p.records.Buffer), p.writer.open.Buffer
+	p.offset = int(p.writer.partEnd.Add(int64(size))) - size
+	if p.isCopied = p.offset+size <= cap(open); p.isCopied {
+		copy(open[p.offset:p.offset+size], p.records.Buffer)
+	}
+}
+
+// MergePart makes the records of p part of the open write. It follows Finish of all open parts.
 func (w *Writer) MergePart(p *Part) {
-	w.openPartOffsets[p.records.Origin>>partShift-1] = int32(len(w.open.Buffer))
-	w.open.Buffer = append(w.open.Buffer, p.records.Buffer...)
+	w.openPartOffsets[p.records.Origin>>partShift-1] = int32(p.offset)
+	end, open := int(w.partEnd.Load()), w.open.Buffer[:cap(w.open.Buffer)]
+	w.open.Buffer = slices.Grow(open, max(0, end-len(open)))[:end]
+	if !p.isCopied {
+		copy(w.open.Buffer[p.offset:], p.records.Buffer)
+	}
 	w.omitted.open += p.omittedBytes
 	w.isNeeded = w.isNeeded || p.isNeeded
 	w.openWaiters.replicas = append(w.openWaiters.replicas, p.waiters...)

@@ -27,6 +27,7 @@ func TestPositionsOfMergedPartsNameTheirBytes(t *testing.T) {
 		ends[text] = record.GetPosition()
 		target.EndRecord(false)
 	}
+	w.open.Buffer = make([]byte, 0, 32) // holds the first part, but not the second
 	var first, second Part
 	for _, round := range []string{"a", "b"} {
 		addRecord(w, round+" before")
@@ -34,8 +35,10 @@ func TestPositionsOfMergedPartsNameTheirBytes(t *testing.T) {
 		w.OpenPart(&second)
 		addRecord(&second, round+" second")
 		addRecord(&first, round+" first")
-		w.MergePart(&first)
+		first.Finish()
+		second.Finish()
 		w.MergePart(&second)
+		w.MergePart(&first)
 	}
 	layout := writeLayout{partOffsets: w.openPartOffsets}
 	for text, position := range ends {
@@ -58,6 +61,7 @@ func TestUnmergedPartCountsAgainstTheQueue(t *testing.T) {
 	part.BeginRecord(RecordRaft, 1).PutString(strings.Repeat("x", w.Limits.WALQueueBytes))
 	size := part.EndRecord(false)
 	require.False(t, w.CanSaveEntries())
+	part.Finish()
 	w.MergePart(&part)
 	require.Equal(t, size, w.GetQueuedBytes())
 }

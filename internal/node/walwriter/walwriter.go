@@ -24,9 +24,10 @@ type Writer struct {
 	openWaiters  writeWaiters
 	recordStart  int
 	isNeeded     bool
-	// openPartOffsets has the offset in open of each Part. partBytes is about the size of the unmerged ones.
-	openPartOffsets []int32
-	partBytes       atomic.Int64
+	// openPartOffsets has the offset in open of each Part. partBytes is about the size of the unmerged ones,
+	// and partEnd the end of the finished ones.
+	openPartOffsets    []int32
+	partBytes, partEnd atomic.Int64
 
 	isWriting          bool
 	writing            []byte
