@@ -9,3 +9,5 @@ data-dir: /var/lib/pacelog
 # peer-addr: node1.example.com:9380
 # http-addr: node1.example.com:9480
 # tls-dir: /etc/pacelog/tls
+# Kafka clients then connect through pacelog-proxy.service on their own machines, which moves them off a failed node:
+# advertise-kafka-addr: 127.0.0.1:19000+id

@@ -1,14 +1,18 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	_ "embed"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"text/template"
 
 	"github.com/spf13/cobra"
@@ -24,9 +28,11 @@ var haproxyTemplate string
 var proxyHostPattern = regexp.MustCompile(`^[A-Za-z0-9._:-]+$`)
 
 type proxyPlan struct {
-	ThreadCount uint8        `json:"thread_count"`
-	HealthProbe string       `json:"health_probe"`
-	Routes      []proxyRoute `json:"routes"`
+	ThreadCount   uint8        `json:"thread_count"`
+	HealthProbe   string       `json:"health_probe"`
+	HealthAddress string       `json:"health_address,omitempty"`
+	ResolvesNames bool         `json:"resolves_names,omitempty"`
+	Routes        []proxyRoute `json:"routes"`
 }
 
 // proxyRoute connects one node's advertised Kafka address to its listener.
@@ -39,9 +45,13 @@ type proxyRoute struct {
 }
 
 func newProxyConfigCommand() *cobra.Command {
-	var bindHost string
-	var backends []string
-	var threadCount uint8
+	var (
+		bindHost, outputPath       string
+		backends                   []string
+		threadCount                uint8
+		basePort, healthPort       uint16
+		resolvesNames, sendsHeader bool
+	)
 	command := newAdminCommand(&cobra.Command{
 		Use:   "proxy-config",
 		Short: "Print an HAProxy configuration that moves Kafka clients off a failed node",
@@ -49,11 +59,24 @@ func newProxyConfigCommand() *cobra.Command {
 is silent, stalled or isolated, so that clients do not wait for their own timeouts.
 
 Each node's --advertise-kafka-addr must be its own port of the proxy. Nodes with --trusted-proxies
-also receive each client's address. Run the command again after adding a node.`,
+also receive each client's address. Run the command again after adding a node.
+
+With --base-port it asks no node, and routes that port plus the node ID to each --backend.
+Use that before a cluster runs, and for the listeners of --external-kafka-addr.`,
 		Example: `  pacelog cluster proxy-config > /etc/haproxy/haproxy.cfg
-  pacelog cluster proxy-config --bind 0.0.0.0 --backend 3=node3.example.com:9092`,
-	}, func(s *session, _ []string) error {
-		list, err := s.client.ListKafkaListeners(s.ctx)
+  pacelog cluster proxy-config --bind 0.0.0.0 --backend 3=node3.example.com:9092
+  pacelog cluster proxy-config --base-port 19000 --backend 1=node1.example.com:9092,2=node2.example.com:9092`,
+	}, func(s *session, _ []string) (err error) {
+		var list *api.KafkaListeners
+		localHost := cmp.Or(bindHost, "127.0.0.1")
+		switch {
+		case basePort != 0:
+			list, err = listBackendListeners(backends, localHost, basePort, sendsHeader)
+		case sendsHeader:
+			err = errors.New("--send-proxy needs --base-port; without it, each node's --trusted-proxies decides")
+		default:
+			list, err = s.client.ListKafkaListeners(s.ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -61,14 +84,50 @@ also receive each client's address. Run the command again after adding a node.`,
 		if err != nil {
 			return err
 		}
-		plan.ThreadCount = threadCount
-		return s.print(plan, plan.renderHAProxyConfig)
+		plan.ThreadCount, plan.ResolvesNames = threadCount, resolvesNames
+		if healthPort != 0 {
+			plan.HealthAddress = net.JoinHostPort(localHost, fmt.Sprint(healthPort))
+			if index := slices.IndexFunc(plan.Routes, func(r proxyRoute) bool { return r.BindAddress == plan.HealthAddress }); index >= 0 {
+				return fmt.Errorf("--health-port %d is the port of node %d", healthPort, plan.Routes[index].Node)
+			}
+		}
+		if outputPath == "" {
+			return s.print(plan, plan.renderHAProxyConfig)
+		}
+		var config bytes.Buffer
+		plan.renderHAProxyConfig(&config)
+		return os.WriteFile(outputPath, config.Bytes(), 0o644) //nolint:gosec // It has no secret, and HAProxy runs as another user.
 	})
-	command.Flags().StringVar(&bindHost, "bind", "", "`host` that the proxy binds (default: that of each advertised address)")
+	command.Flags().Uint16Var(&basePort, "base-port", 0, "`port` of node 0 on the proxy; the nodes advertise it as PORT+id")
+	command.Flags().BoolVar(&sendsHeader, "send-proxy", false, "with --base-port, send each client's address to nodes that have --trusted-proxies")
+	command.Flags().BoolVar(&resolvesNames, "resolve-dns", false, "follow changes of the nodes' addresses in DNS, as containers need")
+	command.Flags().Uint16Var(&healthPort, "health-port", 0, "`port` on which the proxy itself answers GET /healthz")
+	command.Flags().StringVar(&outputPath, "file", "", "`file` to write instead of standard output")
+	command.Flags().StringVar(&bindHost, "bind", "", "`host` that the proxy binds (default: that of each advertised address, or 127.0.0.1 with --base-port)")
 	command.Flags().StringSliceVar(&backends, "backend", nil,
 		"`NODE=HOST:PORT` at which the proxy reaches a node that is down or behind NAT (default: its --kafka-addr)")
 	command.Flags().Uint8Var(&threadCount, "threads", 0, "`number` of HAProxy threads (default: one per core)")
 	return command
+}
+
+// listBackendListeners returns what the nodes of backendFlags would answer if they advertised host:basePort+id.
+func listBackendListeners(backendFlags []string, host string, basePort uint16, hasTrustedProxies bool) (*api.KafkaListeners, error) {
+	if len(backendFlags) == 0 {
+		return nil, errors.New("--base-port needs a --backend NODE=HOST:PORT for each node")
+	}
+	list := &api.KafkaListeners{}
+	for _, backend := range backendFlags {
+		idText, address, _ := strings.Cut(backend, "=")
+		id, err := parseNodeID(idText)
+		if err != nil || idText != fmt.Sprint(id) || address == "" {
+			return nil, fmt.Errorf("--backend %q does not have the form NODE=HOST:PORT", backend)
+		}
+		list.Listeners = append(list.Listeners, api.KafkaListener{
+			Node: id, Address: address, HasTrustedProxies: hasTrustedProxies,
+			AdvertisedAddress: net.JoinHostPort(host, strconv.Itoa(int(basePort)+int(id))),
+		})
+	}
+	return list, nil
 }
 
 func (p *proxyPlan) renderHAProxyConfig(w io.Writer) {

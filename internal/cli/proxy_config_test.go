@@ -52,3 +52,23 @@ func TestProxyConfigTimesEachRoundTripOfACheck(t *testing.T) {
 	require.Contains(t, config.String(), "    timeout check 500ms\n")
 	require.Contains(t, config.String(), " check inter 500ms ")
 }
+
+func TestProxyConfigWithABasePortNeedsNoCluster(t *testing.T) {
+	backends := []string{"0=host0:9094", "12=host12:9094"}
+	list, err := listBackendListeners(backends, "0.0.0.0", 29000, false)
+	require.NoError(t, err)
+	plan, err := planProxy(list.Listeners, "", backends)
+	require.NoError(t, err)
+	require.Equal(t, proxyRoute{Node: 12, BindAddress: "0.0.0.0:29012", BackendAddress: "host12:9094", HealthAnswer: "pacelog node 12 ok\n"}, plan.Routes[1])
+
+	for backend, expected := range map[string]string{
+		"": "needs a --backend", "host:9092": "does not have the form", "1=": "does not have the form", "01=host:9092": "does not have the form",
+		"1=host:9092 1=host:9093": "1 is set twice", "40000=host:9092": `"0.0.0.0:69000" of node 40000`,
+	} {
+		list, err := listBackendListeners(strings.Fields(backend), "0.0.0.0", 29000, false)
+		if err == nil {
+			_, err = planProxy(list.Listeners, "", strings.Fields(backend))
+		}
+		require.ErrorContains(t, err, expected)
+	}
+}

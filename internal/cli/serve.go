@@ -34,6 +34,7 @@ func NewServeCommand(dependencies server.Dependencies) *cobra.Command {
 
 Each flag is also an environment variable (PACELOG_NODE_ID for --node-id) and a key of the YAML
 config file (node-id: 1). A flag overrides the environment, which overrides the file.
+A port such as 19000+id is the sum of that number and the node ID, except in --seeds.
 
 SIGTERM transfers leadership to other nodes, then exits with code 0.`,
 		Example: `  mkdir data && pacelog serve --node-id 1 --data-dir data
@@ -53,7 +54,9 @@ SIGTERM transfers leadership to other nodes, then exits with code 0.`,
 	flags.StringVar(&config.AdvertisedKafkaAddress, "advertise-kafka-addr", "", "`address` that Kafka clients connect to (default: --kafka-addr)")
 	flags.StringVar(&config.AdvertisedPeerAddress, "advertise-peer-addr", "", "`address` that other nodes connect to (default: --peer-addr)")
 	flags.StringVar(&config.AdvertisedHTTPAddress, "advertise-http-addr", "", "`address` that HTTP clients connect to (default: --http-addr)")
-	flags.StringSliceVar(&proxies, "trusted-proxies", nil, "IP addresses or `networks` whose PROXY protocol headers the Kafka listener accepts")
+	flags.StringVar(&config.ExternalKafkaAddress, "external-kafka-addr", "", "`address` to bind for Kafka clients of another network, which need other advertised addresses")
+	flags.StringVar(&config.AdvertisedExternalKafkaAddress, "advertise-external-kafka-addr", "", "`address` that those clients connect to (default: --external-kafka-addr)")
+	flags.StringSliceVar(&proxies, "trusted-proxies", nil, "IP addresses or `networks` whose PROXY protocol headers the Kafka listeners accept")
 	// franz-go is off: it may send its refresh to the silent node, and then stalls a healthy partition for 10 s. Add it in a
 	// large cluster, where that is rare; its other clients then recover in under 2 s (journal/client-failover.md).
 	flags.StringSliceVar(&notifiedLibraries, "failure-notices", []string{"librdkafka", "java"},

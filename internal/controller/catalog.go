@@ -48,6 +48,8 @@ type Node struct {
 	WasDrained bool `json:"was_drained,omitempty"`
 	// DiskBytes is the size of the file system with the node's data. It is 0 before version.Cluster5.
 	DiskBytes int64 `json:"placement_disk_bytes,omitempty"`
+	// ExternalKafkaAddress is that of the second Kafka listener, if any. It is empty before version.Cluster5.
+	ExternalKafkaAddress string `json:"external_kafka_address,omitempty"`
 }
 
 // TopicConfig is a topic's configuration with defaults filled in. A negative limit means none.

@@ -56,6 +56,7 @@ type Config struct {
 	NotifiedLibraries []ClientLibrary
 	// TrustedProxies may name the client of a connection with the PROXY protocol.
 	TrustedProxies []netip.Prefix
+	ExternalPort   int // the bound port of the external listener, whose clients get the nodes' external addresses; 0 means none
 	Logger         *slog.Logger
 	Quotas         *quota.Limiter        // may be nil
 	Audit          *audit.Log            // may be nil

@@ -20,7 +20,8 @@ func (c *call) handleDescribeCluster(request *kmsg.DescribeClusterRequest) *kmsg
 		ClusterAuthorizedOperations: c.getClusterOperations(request.IncludeClusterAuthorizedOperations),
 	}
 	for _, b := range t.brokers {
-		response.Brokers = append(response.Brokers, kmsg.DescribeClusterResponseBroker{NodeID: int32(b.id), Host: b.host, Port: b.port, Rack: b.rack})
+		address := c.getEndpoint(b)
+		response.Brokers = append(response.Brokers, kmsg.DescribeClusterResponseBroker{NodeID: int32(b.id), Host: address.host, Port: address.port, Rack: b.rack})
 	}
 	return response
 }

@@ -50,9 +50,9 @@ func (c *call) handleDescribeQuorum(request *kmsg.DescribeQuorumRequest) *kmsg.D
 		}
 		result.CurrentVoters = append(result.CurrentVoters, state)
 		if registered := catalog.Nodes[member.Node]; registered != nil {
-			b := newBroker(registered)
+			address := c.getEndpoint(newBroker(registered))
 			response.Nodes = append(response.Nodes, kmsg.DescribeQuorumResponseNode{
-				NodeID: int32(b.id), Listeners: []kmsg.DescribeQuorumResponseNodeListener{{Name: "KAFKA", Host: b.host, Port: uint16(b.port)}},
+				NodeID: int32(member.Node), Listeners: []kmsg.DescribeQuorumResponseNodeListener{{Name: "KAFKA", Host: address.host, Port: uint16(address.port)}},
 			})
 		}
 	}

@@ -332,7 +332,7 @@ func (c *call) encodeFetch(request *kmsg.FetchRequest, partitions []fetchPartiti
 		e.writeNoTags()
 	}
 	if c.version >= 16 {
-		hints.writeEndpointsTag(e)
+		hints.writeEndpointsTag(c.connection, e)
 	} else {
 		e.writeNoTags()
 	}

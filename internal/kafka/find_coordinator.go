@@ -34,7 +34,8 @@ func (c *call) handleFindCoordinator(request *kmsg.FindCoordinatorRequest) *kmsg
 		if b, err := c.findCoordinator(ctx, request.CoordinatorType, key); err != nil {
 			result.ErrorCode, result.ErrorMessage = describeAdminError(err)
 		} else {
-			result.NodeID, result.Host, result.Port = int32(b.id), b.host, b.port
+			address := c.getEndpoint(b)
+			result.NodeID, result.Host, result.Port = int32(b.id), address.host, address.port
 		}
 		response.Coordinators = append(response.Coordinators, result)
 		response.ErrorCode, response.ErrorMessage = result.ErrorCode, result.ErrorMessage

@@ -78,7 +78,7 @@ func (c *call) writeMetadata(request *kmsg.MetadataRequest) error {
 	if c.version >= 3 {
 		e.writeInt32(0) // throttle time
 	}
-	e.writeBrokers(c.listMetadataBrokers(t), c.version >= 1)
+	c.writeBrokers(e, c.listMetadataBrokers(t), c.version >= 1)
 	if c.version >= 2 {
 		e.writeString(c.server.getClusterID())
 	}

@@ -289,7 +289,7 @@ func (p *produce) encodeResponse(e *encoder) {
 	if version >= 1 {
 		e.writeInt32(convertThrottleTime(max(p.throttleTime, p.getRetryDelay())))
 	}
-	hints.writeEndpointsTag(e)
+	hints.writeEndpointsTag(p.connection, e)
 	e.endResponse()
 }
 

@@ -18,10 +18,23 @@ import (
 
 // broker is a live node as clients see it.
 type broker struct {
-	id   ids.Node
+	id                 ids.Node
+	internal, external endpoint
+	rack               *string
+}
+
+// endpoint is the advertised address of one listener.
+type endpoint struct {
 	host string
 	port int32
-	rack *string
+}
+
+// getEndpoint returns the address of b for the listener that accepted the connection.
+func (c *connection) getEndpoint(b broker) endpoint {
+	if port := c.server.config.ExternalPort; port != 0 && c.socket.LocalAddr().(*net.TCPAddr).Port == port {
+		return b.external
+	}
+	return b.internal
 }
 
 // topology is what the server derives from one version of the node's topology.
@@ -83,11 +96,15 @@ func (s *Server) getTopology() *topology {
 	return t
 }
 
-func newBroker(n *controller.Node) broker {
-	// The address was validated when the node started.
-	host, portText, _ := net.SplitHostPort(n.KafkaAddress)
+// parseEndpoint takes an address that was validated when its node started.
+func parseEndpoint(address string) endpoint {
+	host, portText, _ := net.SplitHostPort(address)
 	port, _ := strconv.ParseUint(portText, 10, 16)
-	b := broker{id: n.ID, host: host, port: int32(port)}
+	return endpoint{host: host, port: int32(port)}
+}
+
+func newBroker(n *controller.Node) broker {
+	b := broker{id: n.ID, internal: parseEndpoint(n.KafkaAddress), external: parseEndpoint(cmp.Or(n.ExternalKafkaAddress, n.KafkaAddress))}
 	if n.Rack != "" {
 		b.rack = &n.Rack
 	}
@@ -119,12 +136,13 @@ func (s *Server) getClusterID() string {
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64([]byte("pacelog\x00"), uint64(s.node.GetCluster())))
 }
 
-func (e *encoder) writeBrokers(brokers []broker, hasRack bool) {
+func (c *connection) writeBrokers(e *encoder, brokers []broker, hasRack bool) {
 	e.writeLength(len(brokers))
 	for _, b := range brokers {
+		address := c.getEndpoint(b)
 		e.writeInt32(int32(b.id))
-		e.writeString(b.host)
-		e.writeInt32(b.port)
+		e.writeString(address.host)
+		e.writeInt32(address.port)
 		if hasRack {
 			e.writeNullableString(b.rack)
 		}
@@ -160,10 +178,10 @@ func (h *leaderHints) writeLeaderTag(s *Server, e *encoder, tag byte, group ids.
 }
 
 // writeEndpointsTag ends a response with the endpoints of the hinted leaders.
-func (h *leaderHints) writeEndpointsTag(e *encoder) {
+func (h *leaderHints) writeEndpointsTag(c *connection, e *encoder) {
 	if len(h.brokers) == 0 {
 		e.writeNoTags()
 		return
 	}
-	e.writeOneTag(0, func(field *encoder) { field.writeBrokers(h.brokers, true) })
+	e.writeOneTag(0, func(field *encoder) { c.writeBrokers(field, h.brokers, true) })
 }

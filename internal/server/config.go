@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/netip"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -41,7 +43,10 @@ type Config struct {
 	AdvertisedKafkaAddress string
 	AdvertisedPeerAddress  string
 	AdvertisedHTTPAddress  string
-	// TrustedProxies may send a PROXY protocol header to the Kafka listener.
+	// ExternalKafkaAddress, unless empty, is a second Kafka listener. Its clients get the other nodes' external addresses.
+	ExternalKafkaAddress           string
+	AdvertisedExternalKafkaAddress string
+	// TrustedProxies may send a PROXY protocol header to the Kafka listeners.
 	TrustedProxies []netip.Prefix
 	// NotifiedLibraries are told when another node has gone silent.
 	NotifiedLibraries []kafka.ClientLibrary
@@ -92,13 +97,36 @@ type endpoint struct {
 	advertisedAddress *string
 }
 
-// getEndpoints returns the peer, Kafka and HTTP endpoints, in the order in which they are bound.
-func (c *Config) getEndpoints() [3]endpoint {
-	return [3]endpoint{
+// getEndpoints returns the peer, Kafka, HTTP and optional external Kafka endpoints, in the order in which they are bound.
+func (c *Config) getEndpoints() []endpoint {
+	endpoints := []endpoint{
 		{"peer-addr", &c.PeerAddress, &c.AdvertisedPeerAddress},
 		{"kafka-addr", &c.KafkaAddress, &c.AdvertisedKafkaAddress},
 		{"http-addr", &c.HTTPAddress, &c.AdvertisedHTTPAddress},
 	}
+	if c.ExternalKafkaAddress != "" {
+		endpoints = append(endpoints, endpoint{"external-kafka-addr", &c.ExternalKafkaAddress, &c.AdvertisedExternalKafkaAddress})
+	}
+	return endpoints
+}
+
+// expandPorts replaces each port of the form BASE+id with the sum of BASE and the node ID. validate reports the others.
+func (c *Config) expandPorts() error {
+	for _, e := range c.getEndpoints() {
+		for prefix, address := range map[string]*string{"": e.address, "advertise-": e.advertisedAddress} {
+			baseAddress, hasSuffix := strings.CutSuffix(*address, "+id")
+			host, basePort, err := splitAddress(baseAddress)
+			if !hasSuffix || err != nil {
+				continue
+			}
+			port := int(basePort) + int(c.NodeID)
+			if port > math.MaxUint16 {
+				return fmt.Errorf("--%s%s %q gives node %d the port %d; the maximum is %d", prefix, e.flagName, *address, c.NodeID, port, math.MaxUint16)
+			}
+			*address = net.JoinHostPort(host, strconv.Itoa(port))
+		}
+	}
+	return nil
 }
 
 // ParseNotifiedLibraries converts names, or "none", to Config.NotifiedLibraries.
@@ -126,6 +154,10 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--memory-limit is %d bytes; the minimum is %dMiB", c.MemoryLimitBytes, memory.MinLimitBytes>>20)
 	case c.IsInsecure && c.TLSDirectory != "":
 		return errors.New("--insecure and --tls-dir exclude each other")
+	case c.AdvertisedExternalKafkaAddress != "" && c.ExternalKafkaAddress == "":
+		return errors.New("--advertise-external-kafka-addr needs --external-kafka-addr")
+	case getPort(c.ExternalKafkaAddress) != 0 && getPort(c.ExternalKafkaAddress) == getPort(c.KafkaAddress):
+		return fmt.Errorf("--external-kafka-addr %s needs another port than --kafka-addr", c.ExternalKafkaAddress)
 	}
 	for _, seed := range c.Seeds {
 		if err := validateDialAddress(seed); err != nil {

@@ -7,13 +7,13 @@ import (
 	"os"
 )
 
-type listeners struct{ peer, kafka, http net.Listener }
+type listeners struct{ peer, kafka, http, externalKafka net.Listener }
 
-// bindListeners binds all three addresses or none. It writes the chosen ports and the default advertised
+// bindListeners binds all addresses or none. It writes the chosen ports and the default advertised
 // addresses to the configuration, so that a later call binds the same ones.
 func (s *server) bindListeners() (*listeners, error) {
 	bound := &listeners{}
-	targets := [...]*net.Listener{&bound.peer, &bound.kafka, &bound.http}
+	targets := [...]*net.Listener{&bound.peer, &bound.kafka, &bound.http, &bound.externalKafka}
 	for index, e := range s.config.getEndpoints() {
 		listener, err := s.dependencies.Listen(*e.address)
 		if err != nil {
@@ -34,11 +34,17 @@ func (s *server) bindListeners() (*listeners, error) {
 }
 
 func (l *listeners) close() {
-	for _, listener := range []net.Listener{l.peer, l.kafka, l.http} {
+	for _, listener := range []net.Listener{l.peer, l.kafka, l.http, l.externalKafka} {
 		if listener != nil {
 			listener.Close()
 		}
 	}
+}
+
+// getPort returns 0 for an empty or invalid address.
+func getPort(address string) int {
+	_, port, _ := splitAddress(address)
+	return int(port)
 }
 
 // getHost returns the host of a validated address.

@@ -54,6 +54,9 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) error {
 			dependencies.Logger.Warn("cannot derive the default of --memory-limit; set it", "limit_bytes", config.MemoryLimitBytes, "error", err)
 		}
 	}
+	if err := config.expandPorts(); err != nil {
+		return err
+	}
 	if err := config.validate(); err != nil {
 		return err
 	}
@@ -113,7 +116,7 @@ func (s *server) runNode(ctx context.Context) error {
 		ID: config.NodeID, Rack: config.Rack, DataDirectory: config.DataDirectory, Seeds: seeds, Cluster: config.Cluster,
 		PeerAddress: config.AdvertisedPeerAddress, KafkaAddress: config.AdvertisedKafkaAddress, HTTPAddress: config.AdvertisedHTTPAddress,
 		MemoryLimitBytes: config.MemoryLimitBytes, Version: version.Get(), Experiments: s.dependencies.Experiments,
-		HasAuthentication: s.certificates != nil,
+		HasAuthentication: s.certificates != nil, ExternalKafkaAddress: config.AdvertisedExternalKafkaAddress,
 	}, node.Environment{
 		Loop: eventLoop, FS: s.dependencies.FS, Network: network, Logger: logger,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -197,6 +200,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	})
 	kafkaConfig := kafka.Config{Node: clientView, Loop: eventLoop, Logger: logger, Registerer: registry, Memory: budgets}
 	kafkaConfig.TrustedProxies, kafkaConfig.NotifiedLibraries = s.config.TrustedProxies, s.config.NotifiedLibraries
+	kafkaConfig.ExternalPort = getPort(s.config.ExternalKafkaAddress)
 	httpConfig := httpapi.Config{
 		Node: clientView, Logger: logger, Certificates: s.certificates, Collectors: []prometheus.Collector{registry},
 		AllowedHosts: []string{getHost(s.config.HTTPAddress), getHost(s.config.AdvertisedHTTPAddress)},
@@ -223,7 +227,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	httpConfig.Admin, httpConfig.ListConsumerGroups = adminService, adminService.ListLocalConsumerGroups
 	httpServer := httpapi.New(httpConfig)
 
-	failures := make(chan error, 2)
+	failures := make(chan error, 3)
 	serve := func(run func(net.Listener) error, listener net.Listener) {
 		if err := run(listener); err != nil {
 			failures <- fmt.Errorf("serve %s: %w", listener.Addr(), err)
@@ -231,6 +235,9 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	}
 	go serve(kafkaServer.Serve, listeners.kafka)
 	go serve(httpServer.Serve, listeners.http)
+	if listeners.externalKafka != nil {
+		go serve(kafkaServer.Serve, listeners.externalKafka)
+	}
 	return kafkaServer, failures, func() {
 		kafkaServer.Close()
 		httpServer.Close()

@@ -236,7 +236,7 @@ func (s *Service) registerSelf() {
 	}
 	self := s.Directory.DescribeSelf()
 	if s.GetCatalog().ClusterVersion >= version.Cluster5 {
-		self.DiskBytes = s.Disk.GetTotalBytes()
+		self.DiskBytes, self.ExternalKafkaAddress = s.Disk.GetTotalBytes(), s.Config.ExternalKafkaAddress
 	}
 	if registered := s.GetCatalog().Nodes[self.ID]; registered != nil {
 		if self.DiskBytes == 0 || registered.IsDiskSizeCurrent(self.DiskBytes) {

@@ -24,6 +24,8 @@ type Config struct {
 	MemoryLimitBytes int64 // scales every byte bound of the node
 	Version          string
 	Experiments      Experiments
+	// ExternalKafkaAddress is empty unless the node has a second Kafka listener.
+	ExternalKafkaAddress string
 	// HasAuthentication means that the front ends require logins.
 	HasAuthentication bool
 	// Cluster, unless 0, is the only cluster that the node joins. It then never bootstraps one.

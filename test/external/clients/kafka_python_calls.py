@@ -56,7 +56,7 @@ def check_topic_calls() -> None:
     check_call("describe_log_dirs", "returned .*'python'.*partition_size")
     check_call("list_partition_reassignments", "returned {}")
     check_call("describe_cluster", "returned .*'controller_id': 1")
-    check_call("describe_features", "returned {}")
+    check_call("describe_features", "returned .*'pacelog.version'")
     check_call("api_versions", "returned .*Produce")
     check_call("get_broker_version_data", "returned .*BrokerVersionData", 1)
 
@@ -86,23 +86,23 @@ def check_transaction_calls() -> None:
     producer.close()
 
 
-def check_refused_calls() -> None:
+def check_cluster_calls() -> None:
     pattern = admin.ResourcePattern(admin.ResourceType.TOPIC, TOPIC)
     acl = admin.ACL("User:a", "*", admin.ACLOperation.READ, admin.ACLPermissionType.ALLOW, pattern)
-    check_call("describe_acls", "raised .*SecurityDisabled", acl)
-    check_call("create_acls", ".*SecurityDisabled", [acl])
-    check_call("delete_acls", ".*SecurityDisabled", [acl])
-    check_call("describe_user_scram_credentials", "raised .*pacelog user")
+    check_call("create_acls", r"returned {'succeeded': \[<ACL principal=User:a.*'failed': \[\]", [acl])
+    check_call("describe_acls", r"returned \(\[<ACL principal=User:a", acl)
+    check_call("delete_acls", r"returned .*\[<ACL principal=User:a.*NoError", [acl])
+    check_call("describe_user_scram_credentials", "returned {}")
     deletion = admin.UserScramCredentialDeletion("a", admin.ScramMechanism.SCRAM_SHA_256)
-    check_call("alter_user_scram_credentials", ".*pacelog user", [deletion])
-    check_call("elect_leaders", "raised .*transfer-leader", 0)
-    check_call("alter_partition_reassignments", "raised .*places replicas itself", {PARTITION: [1]})
+    check_call("alter_user_scram_credentials", "returned .*has no credential", [deletion])
+    check_call("elect_leaders", "returned .*has its preferred leader", 0)
+    check_call("alter_partition_reassignments", "returned .*: None}", {PARTITION: [1]})
+    check_call("describe_metadata_quorum", "returned .*'leader_id': 1")
+    check_call("update_features", ".*metadata.version", {"metadata.version": 1})
     for method, request, *arguments in [
         ("alter_replica_log_dirs", "AlterReplicaLogDirs", {(TOPIC, 0, 1): "/other"}),
-        ("describe_metadata_quorum", "DescribeQuorum"),
         ("describe_topic_partitions", "DescribeTopicPartitions", [TOPIC]),
         ("list_config_resources", "ListConfigResources"),
-        ("update_features", "UpdateFeatures", {"metadata.version": 1}),
     ]:
         check_call(str(method), f"raised .*{request}", *arguments)
 
@@ -114,7 +114,7 @@ check_records()
 check_topic_calls()
 check_consumer_group_calls()
 check_transaction_calls()
-check_refused_calls()
+check_cluster_calls()
 check_call("delete_topics", "returned .*'error_code': 0", [TOPIC])
 check_call("close", "returned None")
 assert not failures, "\n".join(failures)

@@ -97,11 +97,11 @@ async function runChecks() {
     operation: kafkajs.AclOperationTypes.READ,
     permissionType: kafkajs.AclPermissionTypes.ALLOW,
   };
-  await checkCall("createAcls", /^threw .*SECURITY_DISABLED/, { acl: [acl] });
-  await checkCall("describeAcls", /^threw .*SECURITY_DISABLED/, acl);
-  await checkCall("deleteAcls", /^threw .*SECURITY_DISABLED/, { filters: [acl] });
+  await checkCall("createAcls", /^returned true/, { acl: [acl] });
+  await checkCall("describeAcls", /^returned .*User:a/, acl);
+  await checkCall("deleteAcls", /^returned .*User:a/, { filters: [acl] });
   const partitionAssignment = [{ partition: 0, replicas: [1] }];
-  await checkCall("alterPartitionReassignments", /^threw .*INVALID_REPLICA_ASSIGNMENT/, { topics: [{ topic, partitionAssignment }] });
+  await checkCall("alterPartitionReassignments", /^returned/, { topics: [{ topic, partitionAssignment }] });
 
   await checkCall("createPartitions", /^returned/, { topicPartitions: [{ topic, count: 2 }] });
   await checkCall("fetchTopicMetadata", /^returned .*partitionId: 1/);
