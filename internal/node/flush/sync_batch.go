@@ -41,8 +41,18 @@ type storeSync struct {
 
 // snapshotSave is the producers that a batch saves for one replica.
 type snapshotSave struct {
-	group   *group.Group
-	version replica.SnapshotVersion
+	group     *group.Group
+	version   replica.SnapshotVersion
+	endOffset int64
+}
+
+// getNeededSnapshot returns the saved version if current differs from it only by removed batches that it already has.
+// Retention removes some every second, but passes the end of a snapshot only once per turnover of the log.
+func (f *groupState) getNeededSnapshot(current replica.SnapshotVersion) replica.SnapshotVersion {
+	if current.Generation == f.snapshotVersion.Generation && current.RemovedEnd <= f.snapshotEnd {
+		current.RemovedEnd = f.snapshotVersion.RemovedEnd
+	}
+	return current
 }
 
 // SyncStore makes durable what has been written to the replica's open store. It then calls done, also if the replica
@@ -88,10 +98,11 @@ func (b *syncBatches) takeBatch() (members []storeSync, distinct []*segment.Stor
 func encodeSnapshots(members []storeSync) (saves []snapshotSave, files []vfs.SmallFile, byteCount int) {
 	for _, member := range members {
 		g, f := member.group, getState(member.group)
-		if version := g.GetNamedSnapshotVersion(); f.isSyncing && !f.isSavingSnapshot && !g.IsClosed && version != f.snapshotVersion {
+		version := g.GetNamedSnapshotVersion()
+		if f.isSyncing && !f.isSavingSnapshot && !g.IsClosed && f.getNeededSnapshot(version) != f.snapshotVersion {
 			file := stores.GetNamedSnapshotFile(member.store.GetDirectory(), g.EncodeNamedSnapshot())
 			f.isSavingSnapshot, byteCount = true, byteCount+vfs.AlignUp(len(file.Content))
-			saves, files = append(saves, snapshotSave{g, version}), append(files, file)
+			saves, files = append(saves, snapshotSave{g, version, g.GetState().NextOffset}), append(files, file)
 		}
 	}
 	return saves, files, byteCount
@@ -142,7 +153,7 @@ func (q *Flusher) startSyncBatch() {
 func (q *Flusher) finishSnapshotSave(save snapshotSave, err error) {
 	f := getState(save.group)
 	if f.isSavingSnapshot = false; err == nil {
-		f.snapshotVersion = save.version
+		f.snapshotVersion, f.snapshotEnd = save.version, save.endOffset
 	} else if !vfs.IsOutOfSpace(err) {
 		q.Logger.Warn("could not save the named producers; the next sync retries", "group", save.group.ID, "error", err)
 	}

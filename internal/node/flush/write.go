@@ -67,6 +67,7 @@ type groupState struct {
 	// snapshotVersion is that of the saved producers. Writes wait during a sync with isSavingSnapshot, which would
 	// otherwise make later appends durable too.
 	snapshotVersion  replica.SnapshotVersion
+	snapshotEnd      int64 // the log end at which they were saved
 	isSavingSnapshot bool
 	isSnapshotDue    bool
 	removedEnd       int64 // of the snapshot version at the previous tick
@@ -97,7 +98,7 @@ func (q *Flusher) TickFlush(g *group.Group) {
 			q.queuedBytes += queued.rawBytes
 		}
 	}
-	snapshotVersion := g.GetNamedSnapshotVersion()
+	snapshotVersion := f.getNeededSnapshot(g.GetNamedSnapshotVersion())
 	if g.GetRecentBytes() == 0 && f.snapshotVersion == snapshotVersion {
 		f.syncTime = now
 	}
