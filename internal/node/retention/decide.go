@@ -94,11 +94,14 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	proposed.LogStart = p.findElapsedLogStart(g, &config)
 	lags, currentPoint := p.buildLagPolicy(g, &config, now), max(allowedPoint, state.LogStart)
 	checksErasure := mayCompact && config.MaxCompactionLagMillis > 0 && p.startErasureCheck(g, now, lags)
+	countedStart = max(countedStart, p.getRestoredTombstoneEnd(g, &config))
+	search := newSizeSearch(coverage, config.RetentionBytes, countedStart)
+	isTooLarge = isTooLarge && search != local.finishedSizeSearch
 	if !needsCompaction && !checksErasure && !isTooLarge && !isTooOld && proposed.LogStart == 0 && proposed.PurgePoint <= state.PurgePoint {
 		return
 	}
 	local.isDeciding = true
-	countedStart = max(countedStart, p.getRestoredTombstoneEnd(g, &config))
+	isExact := isTooLarge && p.admitExactSizeSearch()
 	var ageBoundary segment.AgeBoundary
 	hadGap := len(g.GetGaps()) > 0
 	p.Stores.RunStoreJob(g, iosched.Flush, vfs.Alignment, func(store *segment.Store) (total vfs.Usage, err error) {
@@ -111,7 +114,8 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 		}
 		find(needsCompaction, &proposed.CompactionPoint, store.FindBatchBySize, keptBytes)
 		var sizeBoundary int64
-		if find(isTooLarge, &sizeBoundary, store.FindOffsetBySize, config.RetentionBytes); sizeBoundary >= countedStart {
+		find(isExact, &sizeBoundary, store.FindOffsetBySize, config.RetentionBytes)
+		if find(isTooLarge && !isExact, &sizeBoundary, store.FindSpanBySize, config.RetentionBytes); sizeBoundary >= countedStart {
 			proposed.LogStart = max(proposed.LogStart, sizeBoundary)
 		}
 		if isTooOld && err == nil {
@@ -132,10 +136,13 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	}, func(err error) {
 		// The settings may have changed during the search.
 		if err != nil || g.Config == nil || g.ReloadDeletionSettings().Config != config {
-			proposed = replica.Retention{}
+			proposed, isExact = replica.Retention{}, false
 		}
-		p.proposeRetention(g, proposed, func(error) {
+		p.proposeRetention(g, proposed, func(proposalErr error) {
 			local.isDeciding = false
+			if isExact && proposalErr == nil {
+				local.finishedSizeSearch = search
+			}
 			if isTooOld && !hadGap && g.GetState().LogStart >= ageBoundary.Offset {
 				local.nextAppendTime = ageBoundary.NextAppendTime
 			}

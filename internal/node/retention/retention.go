@@ -4,6 +4,7 @@ package retention
 import (
 	"time"
 
+	"pacelog/internal/load"
 	"pacelog/internal/node/attachment"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
@@ -13,6 +14,8 @@ import (
 type Planner struct {
 	*process.Context
 	Dependencies
+
+	exactSearchBudget load.TokenBucket
 
 	peerClockTime time.Duration // when isClockConfirmed first found a peer's clock, or 0
 	catalogCheck  catalogCheck
@@ -25,8 +28,10 @@ func (p *Planner) Init(context *process.Context, dependencies Dependencies) {
 
 // groupState is this package's state for one replica.
 type groupState struct {
-	isDeciding       bool
-	erasureCheckTime time.Duration
+	// finishedSizeSearch is the latest exact one whose result is committed.
+	finishedSizeSearch sizeSearch
+	isDeciding         bool
+	erasureCheckTime   time.Duration
 	// nextAppendTime is that of the oldest record that the last search by age kept, or 0.
 	nextAppendTime int64
 	purgeWait      purgeWait

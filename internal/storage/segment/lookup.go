@@ -15,12 +15,18 @@ func (s *Store) FindOffsetBySize(rawBytes int64) (int64, vfs.Usage, error) {
 	return s.findBySize(rawBytes, func(block *Block, _ int64) (int64, error) { return block.Start, nil })
 }
 
+// FindSpanBySize is FindOffsetBySize with the boundaries of spans, for which it reads no block.
+func (s *Store) FindSpanBySize(rawBytes int64) (int64, vfs.Usage, error) {
+	return s.findBySize(rawBytes, nil)
+}
+
 // FindBatchBySize is FindOffsetBySize with the batch boundaries inside a columnar block, which it decodes.
 func (s *Store) FindBatchBySize(rawBytes int64) (int64, vfs.Usage, error) {
 	return s.findBySize(rawBytes, (*Block).skipBatches)
 }
 
-// boundarySelector returns an offset of block that has at most excessBytes of the block before it.
+// boundarySelector returns an offset of block that has at most excessBytes of the block before it. Nil selects the
+// start of the span.
 type boundarySelector func(block *Block, excessBytes int64) (int64, error)
 
 func (s *Store) findBySize(rawBytes int64, selectBoundary boundarySelector) (offset int64, usage vfs.Usage, err error) {
@@ -57,6 +63,12 @@ func (s *Store) findSizeInView(
 		if v.intersect(spanRange) == spanRange && spanBytes < missingBytes {
 			missingBytes -= spanBytes
 			continue
+		}
+		if selectBoundary == nil {
+			if v.intersect(spanRange) == spanRange {
+				return spanRange.Start, 0, nil
+			}
+			continue // the size of the part in use is unknown, and counts as 0
 		}
 		readSpans := s.readSpans
 		if v.intersect(spanRange) == spanRange {
