@@ -49,6 +49,8 @@ Three nodes, 240 groups, two producers at 10 records/s, so that each uses a part
 The guess that librdkafka behaves like franz-go was wrong: it moves all partitions despite a hint. The hint is omitted only after the transfers have ended,
 because franz-go postpones a second refresh for 5 s.
 
+With two nodes of 0.4.0 beside the stalling one, franz-go's last request came at 6 s.
+
 ## Balance
 
 One load figure let idle leaders offset busy ones, and a busy node did not balance at all. Traffic and count are now separate conditions.
@@ -69,6 +71,9 @@ In a model of the planners alone, with every leader in one of three racks and 20
 | 600, 20,000 | 1.21 | 12,995 | 0 |
 
 The model starts without an election backoff. After a rolling restart, the last rack first waits for its own, and one rack may lead everything until then.
+
+With 40 ms between three sites and all producers in one, `leader.rack` put all 48 leaders there within 30 s. The median append took 47 ms, against 43 ms
+with the other nodes drained.
 
 ## What remains
 

@@ -176,6 +176,17 @@ func TestUnfitNodeLeadsAgainOnlyAfterAStableMinute(t *testing.T) {
 	})
 }
 
+func TestStarvedNodeAsksClientsToLeaveWhateverTheReasonOfItsTransfers(t *testing.T) {
+	t.Parallel()
+	runGrayScenario(t, func(s *scenario, groups []ids.Group) {
+		defer newStallFault(80*time.Millisecond, 85*time.Millisecond, 120*time.Millisecond)(s, s.leader, rand.New(rand.NewPCG(1, 0)))()
+		s.runGrayLoad(6*time.Second, groups)
+		require.Equal(t, []string{leadership.ReasonOverload}, s.listChangeReasons(dataGroup))
+		require.True(t, s.leader.process.node.HasLeftAsUnfit())
+		require.False(t, s.followers[0].process.node.HasLeftAsUnfit())
+	})
+}
+
 func TestUnfitFollowerLeavesReadsToTheLeader(t *testing.T) {
 	t.Parallel()
 	runGrayScenario(t, func(s *scenario, groups []ids.Group) {

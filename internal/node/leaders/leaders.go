@@ -27,9 +27,9 @@ type Supervisor struct {
 	isDeparting      bool // see scheduleHandovers
 	lastHandoverTime time.Duration
 	confirmations    catalogConfirmations
-	// unfitTransferTime is when the last transfer for leadership.ReasonLatency began, or 0.
-	unfitTransferTime time.Duration
-	hasLeftAsUnfit    atomic.Bool
+	// lastTransferTime is when the last planned transfer began, or 0.
+	lastTransferTime time.Duration
+	hasLeftAsUnfit   atomic.Bool
 }
 
 // Init must precede any other call.
@@ -83,15 +83,16 @@ func (s *Supervisor) TickTransfers() {
 		s.planTime = s.Now()
 		s.planTransfers()
 	}
-	sinceTransfer := s.Now() - s.unfitTransferTime
-	s.hasLeftAsUnfit.Store(s.unfitTransferTime != 0 && sinceTransfer > 2*leadership.PlanInterval && sinceTransfer < leadership.MinLeaderAge)
+	sinceTransfer := s.Now() - s.lastTransferTime
+	s.hasLeftAsUnfit.Store(s.Health.GetHealth().IsUnfit() && s.lastTransferTime != 0 &&
+		sinceTransfer > 2*leadership.PlanInterval && sinceTransfer < leadership.MinLeaderAge)
 	if s.onResigned != nil && (s.Now() >= s.resignDeadline ||
 		!slices.ContainsFunc(s.Groups.ListGroups(), s.isHandingOver)) {
 		s.FinishResign()
 	}
 }
 
-// HasLeftAsUnfit reports that this node has finished handing over groups for its latency, within the last minute. Any
+// HasLeftAsUnfit reports that this node is unfit, and has finished handing over groups within the last minute. Any
 // goroutine may call it.
 func (s *Supervisor) HasLeftAsUnfit() bool { return s.hasLeftAsUnfit.Load() }
 

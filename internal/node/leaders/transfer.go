@@ -125,9 +125,7 @@ func (s *Supervisor) planTransfers() {
 			g.RequestFlush()
 		case decision.Target != ids.NoNode:
 			_ = s.transferTo(g, decision.Target, cause, input.ForcedReason != "") // the target is a voter and no transfer runs
-			if decision.Reason == leadership.ReasonLatency {
-				s.unfitTransferTime = s.Now()
-			}
+			s.lastTransferTime = s.Now()
 			// Only a node that is slower than its peers is quarantined, so a common overload marks none.
 			if decision.Reason == leadership.ReasonOverload && input.Self.IsOverloaded ||
 				decision.Reason == leadership.ReasonFailing {
