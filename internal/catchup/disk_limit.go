@@ -3,7 +3,9 @@ package catchup
 import "time"
 
 const (
-	// A source's disk limits a backfill once reads have been pending in minReadingShare of about readingTickCount ticks.
+	// A source's disk limits a backfill once reads have been pending, with requests for minQueuedBytes, in minReadingShare
+	// of about readingTickCount ticks. A receiver that is itself the limit requests less, however slowly it is served.
+	minQueuedBytes   = 3 << 20
 	minReadingShare  = 0.8
 	readingTickCount = 12
 	// diskLimitHold is the time without a read after which the backfill counts as finished.
@@ -18,12 +20,24 @@ type diskLimit struct {
 	isLimiting   bool
 }
 
-func (d *diskLimit) recordTick(now time.Duration, isReading bool) {
+func (d *diskLimit) recordTick(now time.Duration, isReading bool, requestedBytes int64) {
 	d.readingShare -= d.readingShare / readingTickCount
 	if isReading {
-		d.readingShare, d.readTime = d.readingShare+1.0/readingTickCount, now
+		d.readTime = now
+	}
+	if isReading && requestedBytes >= minQueuedBytes {
+		d.readingShare += 1.0 / readingTickCount
 	}
 	d.isLimiting = d.readingShare >= minReadingShare || d.isLimiting && now-d.readTime < diskLimitHold
+}
+
+func (s *sender) countRequestedBytes() (total int64) {
+	for _, stream := range s.streams {
+		for _, request := range stream.requests {
+			total += request.bytes
+		}
+	}
+	return total
 }
 
 // IsLimitedByDisk reports that this node serves a backfill that has waited for its disk.

@@ -5,22 +5,24 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/ids"
 )
 
-func TestOnlyASourceWithASlowDiskIsLimitedByIt(t *testing.T) {
+func TestSourceIsLimitedByItsDiskOnlyIfTheReceiverIsFaster(t *testing.T) {
 	t.Parallel()
-	for _, isSourceSlow := range []bool{false, true} {
+	for _, isReceiverFast := range []bool{false, true} {
 		c := newTestCluster(t, 2, Options{})
 		source := c.nodes[leaderID]
-		if isSourceSlow {
-			source.jobTime = 50 * time.Millisecond
-		} else {
+		if source.jobTime = 50 * time.Millisecond; !isReceiverFast {
 			c.receiver.ingress.bytesPerSecond = 3e6
 		}
-		c.addGroup(testGroup, 8*mebibyte)
+		for group := range ids.Group(4) {
+			c.addGroup(group, 8*mebibyte)
+		}
 		c.clock.RunFor(time.Second)
 		require.True(t, source.engine.IsSending())
-		require.Equal(t, isSourceSlow, source.engine.IsLimitedByDisk())
+		require.Equal(t, isReceiverFast, source.engine.IsLimitedByDisk())
 		c.runUntilIdle()
 		require.False(t, source.engine.IsLimitedByDisk())
 	}

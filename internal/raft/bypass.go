@@ -4,8 +4,8 @@ import "time"
 
 const (
 	// A held entry that is not known to be committed after maxHoldTime is saved, and so is every entry of the
-	// next promptSavePeriod. It exceeds commitDelay, one tick and a slow commit.
-	maxHoldTime      = 75 * time.Millisecond
+	// next promptSavePeriod. It exceeds a commit at the default latency target, commitDelay, and a tick on each side.
+	maxHoldTime      = 125 * time.Millisecond
 	promptSavePeriod = time.Second
 )
 
