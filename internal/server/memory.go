@@ -36,6 +36,7 @@ func registerBudgetMetrics(registerer prometheus.Registerer, budgets *memory.Cli
 	for name, budget := range map[string]*memory.Budget{
 		"appends": budgets.Appends, "requests": budgets.Requests, "responses": budgets.Responses, "admin": budgets.Admin,
 		"forwarded_reads": budgets.ForwardedReads,
+		"fetch_sessions":  budgets.FetchSessions,
 	} {
 		factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"budget": name}, registerer))
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "pacelog_client_memory_bytes", Help: "Memory that client requests have reserved."},
