@@ -36,6 +36,12 @@ in a row had passed by chance. That rule now also needs the miss shares to agree
 
 A node that becomes unfit within a minute of receiving a group keeps it for that minute. A stall is no forced stepdown, so the flap limit applies.
 
+## Results with processes
+
+`gray_rack`, ended at 58 s, at 10,000 appends/s from 600 producers: the stalling node became unfit 4.3 s after its first stall, and led nothing 0.5 s later.
+No group moved twice. **The p99 of 50 ms is not shown.** It was 301 to 872 ms before the first stall and 109 to 327 ms from 35 s, while the load generator itself
+was 30 to 394 ms late. The workload has yet to run on a quiet machine.
+
 ## Moving the clients
 
 Three nodes, 240 groups, two producers at 10 records/s, so that each uses a partition once in 24 s. One node stalls as above, and leads nothing 5 to 6 s after its first stall.
