@@ -19,7 +19,9 @@ func (w *Writer) GetTargetBytes() int64 {
 	target := w.Limits.WALTargetBytes
 	switch {
 	case w.IsRetaining():
-		target += target / 2 // bases and segment syncs are all that a deferred flush costs
+		// All that a deferred flush costs is a base and a few small writes per replica and target, so the target
+		// takes most of the memory for unsynced batches.
+		target = max(target+target/2, w.Limits.UnsyncedBytes/4*3)
 	case w.CatchUp.IsReceiving() && !w.isDiskFull: // a full disk cannot add the files that this takes
 		target += target / 2 // fewer segment syncs leave more disk time to the backfill
 	case w.GetTickCount() > uint64(walTargetSeconds*time.Second/process.TickInterval): // until then the rate is unknown

@@ -1,0 +1,65 @@
+# A backlog waits in the clients
+
+This continues [stepdown-diagnosis.md](stepdown-diagnosis.md) and [fair-queueing.md](fair-queueing.md). Unless stated, figures are diagnosis: single runs on
+reserved cores of a busy 32-core Xeon, or in virtual time. "The burst" is that entry's: 2,200 franz-go producers with a timeout of 2 s, 640 groups, disks of 12 MiB/s.
+
+## Problem
+
+An ideal queue delays the burst by 14 s, and a client waits for 3 s. A node refused up to 26,000 batches/s while it committed as few as 130, and a scan of all held flows took 29% of its CPU time.
+
+## Where the backlog waits
+
+| Option | Verdict |
+|---|---|
+| In the socket | The client's timer runs anyway, so it reconnects. Kept only for a connection's further requests |
+| On the node: answer with a timeout and commit later | Not built. Clients would still upload the backlog every 1.5 s |
+| Throttle each success by its bytes, as a quota does | Not built. The last pause follows the last work, which doubles the drain |
+| Pause until the age at which others are served | Not built. After a burst, that age exceeds the remaining work |
+| **Refuse with a throttle time from the refused bytes and the commit rate** | Chosen. A client returns with at least those bytes, so the node does not idle |
+
+| Node 1 during the burst | Refusals/s | Metadata requests/s | Held MiB |
+|---|---|---|---|
+| Before, at 1,536 MiB | 10,000 to 26,000 | 610 to 870 | 26 to 67 |
+| Throttle time, until 27 s | 2,400 to 4,500 | 170 to 490 | 8 to 12 |
+| The same, with a later scheduler, until the drain | Up to 14,000 | 120 to 470 | Up to 33 |
+
+- The pause was first bounded by half the time since the queue was last empty, and by 5 s. On a starved node the queue is often empty, because its groups are
+  overdue and their flows parked. The bound is now half the batch's age, and 15 s.
+- Java 4.4 and franz-go pause; librdkafka only reports the time. With timeouts of 1 s, 20 librdkafka producers and a Java one stored 60,000 records without an error.
+  Sixty HTTP appends beside them all succeeded, within 0.91 s.
+- Expiry is one heap of flows, and a retry is deduplicated only at its turn. Neither gain was measured alone.
+
+## Oldest first
+
+A group's retries pool their fair shares and use them by the time of the first attempt. Strict priority for retries would starve `acks=0`, and a two-level
+queue would put a quiet producer behind its group's large batches; neither was built. franz-go holds a partition's next batch back until the retry succeeds, so that one inherits the age too.
+
+| `TestLongBacklogWaitsInTheClientsAndDrainsInOrder`, when it was written | Refusals | Drain | p99.9 |
+|---|---|---|---|
+| Both | 17,094 | 16.4 s | 17.3 s |
+| Without pauses | 30,226 | 17.3 s | 18.3 s |
+| Without the order by age | 11,744 | 14.3 s | 18.2 s |
+
+The order by age shortens only the tail, and here cost refusals and 2 s of drain; the cause of the latter was not found. Real bursts still have appends of every window among the last.
+
+## The window enlarged itself
+
+A probe could not drain a disk that other leaders and the flush kept busy. Its latency became the base, which sized the window. Commits then came in bursts, which the
+rate's self-weighted mean took for capacity. In virtual time on disks of 3 MiB/s:
+
+| Change | Highest base latency | Quiet p99 |
+|---|---|---|
+| None | 660 ms | 8.9 s |
+| No rate above one window per latency | 145 ms | 0.72 s |
+| Also subtract the transfer time of the WAL's queue | 35 ms | 0.52 s |
+
+- The first change halved the rate of a steady load on a path of 200 ms. Samples are now weighted by duration when all are slow.
+- Four more base latencies of room, for larger writes, raised a flood's quiet p99 to 65 ms. Three sync times do not.
+- A new load starts with 10 ms of the disk's rate, and no longer waits. A backlog refills an empty window in two halves: 1 MB batches went from 86 to about 100% of a fast disk.
+- No controller was removed, and these add three rules.
+
+## Too few processors
+
+Three nodes on one core, with 2,400 producers, never recovered: each accepted 2,000 connections/s from a full listen queue, and answered ApiVersions to clients that had given up.
+Those connections are now reset when accepted. Bounding the readers per cycle to 64 a core, so that peers' frames pass them, moved the wait into the sockets:
+open connections rose from 4,000 to 17,000, and commits were no faster. That run was disturbed by the host, and the change was dropped.
