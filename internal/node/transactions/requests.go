@@ -146,6 +146,9 @@ func (s *Service) InitProducer(init InitRequest, done func(Producer, error)) {
 				if isChanged, err = e.initProducer(p, init.Expected, init.Owner, init.Timeout); err == nil {
 					granted = e.producer
 				}
+				if isChanged {
+					e.connectionTime = 0 // The new epoch fences the earlier requests, and its client may have an older connection.
+				}
 			}
 			return isChanged, e.checkMarkers(err)
 		},
