@@ -41,7 +41,7 @@ func TestPowerLossDuringABypassLeavesAGap(t *testing.T) {
 	runScenario(t, 3, 3, func(s *scenario) {
 		returning := s.followers[0]
 		s.startBypass(returning)
-		s.scheduler.RunFor(20 * time.Millisecond) // saves the checkpoint
+		s.scheduler.RunFor(100 * time.Millisecond) // the leader's match index reaches its log end
 		s.checkDurableCopies()
 		returning.cutPower()
 		gaps := s.restartAndRejoin(returning).GetGaps()
@@ -74,9 +74,12 @@ func TestBypassingReplicaIsInStepOnlyOnceItsSegmentsAreSynced(t *testing.T) {
 		s.waitUntil("a bypass", time.Minute, r.IsBypassingWAL)
 		s.appendRandomValues(20)
 		s.waitUntil("skipped entries", time.Second, func() bool { return r.GetSkippedBytes() > 0 })
-		s.scheduler.RunFor(20 * time.Millisecond) // saves the checkpoint
+		endOffset := r.GetState().NextOffset
+		s.scheduler.RunFor(20 * time.Millisecond)
 		s.waitUntil("in step", time.Minute, r.IsInStep)
-		require.Empty(t, returning.recoverCopyOfDisk()[dataGroup].GetGaps())
+		recovered := returning.recoverCopyOfDisk()[dataGroup]
+		require.Empty(t, recovered.GetGaps())
+		require.GreaterOrEqual(t, recovered.GetState().NextOffset, endOffset)
 	})
 }
 
