@@ -3,9 +3,9 @@ package catchup
 import "time"
 
 const (
-	// A source's disk limits a backfill once reads have been pending, with requests for minQueuedBytes, in minReadingShare
-	// of about readingTickCount ticks. A receiver that is itself the limit requests less, however slowly it is served.
-	minQueuedBytes   = 3 << 20
+	// A source's disk limits a backfill once reads have been pending, and a request has waited for minRequestWait, in
+	// minReadingShare of about readingTickCount ticks. A receiver that is itself the limit lets no such queue form.
+	minRequestWait   = 200 * time.Millisecond
 	minReadingShare  = 0.8
 	readingTickCount = 12
 	// diskLimitHold is the time without a read after which the backfill counts as finished.
@@ -20,24 +20,25 @@ type diskLimit struct {
 	isLimiting   bool
 }
 
-func (d *diskLimit) recordTick(now time.Duration, isReading bool, requestedBytes int64) {
+func (d *diskLimit) recordTick(now time.Duration, isReading bool, requestWait time.Duration) {
 	d.readingShare -= d.readingShare / readingTickCount
 	if isReading {
 		d.readTime = now
 	}
-	if isReading && requestedBytes >= minQueuedBytes {
+	if isReading && requestWait >= minRequestWait {
 		d.readingShare += 1.0 / readingTickCount
 	}
 	d.isLimiting = d.readingShare >= minReadingShare || d.isLimiting && now-d.readTime < diskLimitHold
 }
 
-func (s *sender) countRequestedBytes() (total int64) {
+// getLongestWait returns the age of the oldest unanswered request.
+func (s *sender) getLongestWait(now time.Duration) (longest time.Duration) {
 	for _, stream := range s.streams {
-		for _, request := range stream.requests {
-			total += request.bytes
+		if len(stream.requests) > 0 {
+			longest = max(longest, now-stream.requests[0].time)
 		}
 	}
-	return total
+	return longest
 }
 
 // IsLimitedByDisk reports that this node serves a backfill that has waited for its disk.
