@@ -140,6 +140,7 @@ func (s *Server) startWrites() {
 
 func (s *Server) runWriter() {
 	for c := range s.writeQueue {
+		s.config.Loop.HelpLoop()
 		c.writeProduceResponses()
 	}
 }

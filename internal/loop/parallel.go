@@ -21,6 +21,7 @@ type parallelCall struct {
 	run                       func(index int)
 	taskCount                 int64
 	takenCount, finishedCount atomic.Int64
+	isAwaited                 atomic.Bool   // the loop has no task left
 	finished                  chan struct{} // closed after the last task
 }
 
@@ -41,13 +42,25 @@ func (l *Realtime) RunParallel(taskCount, threadCount int, run func(index int)) 
 		pool.wakeups <- struct{}{}
 	}
 	call.runTasks()
+	pool.current.Store(nil)
+	call.isAwaited.Store(true)
 	<-call.finished
 	l.statistics.parallelTime.Add(int64(l.Now() - startTime))
 }
 
+// HelpLoop runs the tasks of RunParallel that no thread has taken, if any. Goroutines that do many short steps for the loop
+// call it between those: the runtime has no priorities, and would run the helpers only once these goroutines had finished.
+func (l *Realtime) HelpLoop() {
+	if call := l.helpers.current.Load(); call != nil {
+		call.runTasks()
+	}
+}
+
 func (p *helperPool) runHelper() {
 	for range p.wakeups {
-		p.current.Load().runTasks()
+		if call := p.current.Load(); call != nil {
+			call.runTasks()
+		}
 	}
 }
 
@@ -55,7 +68,10 @@ func (c *parallelCall) runTasks() {
 	for count := c.takenCount.Add(1); count <= c.taskCount; count = c.takenCount.Add(1) {
 		c.run(int(count - 1))
 		if c.finishedCount.Add(1) == c.taskCount {
-			close(c.finished)
+			isAwaited := c.isAwaited.Load()
+			if close(c.finished); isAwaited {
+				runtime.Gosched() // the loop is now queued on this thread, behind whatever else the caller has to do
+			}
 		}
 	}
 }

@@ -37,3 +37,23 @@ func TestRunParallelRunsTasksAtTheSameTime(t *testing.T) {
 	})
 	require.Equal(t, threadCount-1, l.helpers.startedCount)
 }
+
+func TestHelpLoopTakesTasksOfRunParallel(t *testing.T) {
+	t.Parallel()
+	l, err := NewRealtime()
+	require.NoError(t, err)
+	defer l.Close()
+	l.HelpLoop()
+	var helper sync.WaitGroup
+	secondEnded := make(chan struct{})
+	l.RunParallel(2, 1, func(index int) {
+		if index == 0 {
+			helper.Go(l.HelpLoop)
+			<-secondEnded
+		} else {
+			close(secondEnded)
+		}
+	})
+	helper.Wait()
+	require.Nil(t, l.helpers.current.Load())
+}

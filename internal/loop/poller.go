@@ -101,6 +101,7 @@ func startHelpers(readers []*Socket, helperCount int) (runRemaining func()) {
 	var takenCount atomic.Int64
 	runRemaining = func() {
 		for count := takenCount.Add(1); count <= int64(len(shared)); count = takenCount.Add(1) {
+			shared[count-1].loop.HelpLoop()
 			shared[count-1].runReader(true)
 		}
 	}

@@ -4,7 +4,7 @@ import "cmp"
 
 const (
 	// shardsPerCore lets a thread that starts late, or has a hot group, take fewer shards than the others.
-	shardsPerCore = 2
+	shardsPerCore = 4
 	maxShardCount = 64
 	// workPerThread is the work, in the units of Shard.AddWork, that repays the wakeup of a thread.
 	workPerThread = 96
