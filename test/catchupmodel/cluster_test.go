@@ -93,7 +93,11 @@ func (c *cluster) appendRecords(recordCount int, done func()) {
 	records := make([]batch.Record, recordCount)
 	for index := range records {
 		c.keyCount++
-		records[index] = batch.Record{Key: binary.AppendUvarint(nil, c.keyCount), Value: make([]byte, recordBytes)}
+		key := c.keyCount
+		if c.keySpace > 0 {
+			key = c.random.Uint64N(c.keySpace)
+		}
+		records[index] = batch.Record{Key: binary.AppendUvarint(nil, key), Value: make([]byte, recordBytes)}
 		_, _ = c.source.Read(records[index].Value[:c.randomBytes]) // never fails
 	}
 	index, _ := slices.BinarySearch(c.cumulativeShares, c.random.Float64()*c.cumulativeShares[len(c.groups)-1])

@@ -36,6 +36,7 @@ type machine struct {
 func (m *machine) startProcess() (err error) {
 	c := m.cluster
 	m.loop = &timedLoop{Loop: c.clock.NewLoop(), machine: m}
+	m.loop.GetBatchDelay = c.drawSchedulingDelay
 	config := node.Config{
 		ID: m.id, DataDirectory: "/", Seeds: seeds, MemoryLimitBytes: memory.BaseLimitBytes,
 		PeerAddress: fmt.Sprint(m.id), KafkaAddress: fmt.Sprint("kafka:", m.id), HTTPAddress: fmt.Sprint("http:", m.id),
@@ -97,7 +98,14 @@ func (m *machine) issueOperation(usage vfs.Usage) time.Duration {
 	if m.cluster.isUnlimited {
 		return m.cluster.clock.Now() + 100*time.Microsecond
 	}
-	return m.disk(m.cluster.clock.Now(), usage)
+	return m.disk(m.cluster.clock.Now(), usage) + m.cluster.drawSchedulingDelay()
+}
+
+func (c *cluster) drawSchedulingDelay() time.Duration {
+	if c.schedulingDelay == 0 || c.isUnlimited {
+		return 0
+	}
+	return drawExponential(c.random, c.schedulingDelay)
 }
 
 // timedLoop runs work at once, and then issues its operations to the disk one after another before it calls done.

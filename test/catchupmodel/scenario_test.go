@@ -18,12 +18,15 @@ type scenario struct {
 	newDisk             func(*rand.Rand) device
 	linkBytesPerSecond  float64
 	oneWayDelay, jitter time.Duration
+	// schedulingDelay is the mean wait for a processor before each batch of tasks and after each disk operation.
+	schedulingDelay time.Duration
 
 	groupCount, retainBytes int
 	liveBytesPerSecond      float64
 	batchRecordCount        int
-	randomBytes             int  // of each value; the rest is zeros
-	hasReplay               bool // by one consumer, from the restart on
+	keySpace                uint64 // 0 for distinct keys
+	randomBytes             int    // of each value; the rest is zeros
+	hasReplay               bool   // by one consumer, from the restart on
 	backlogBytes            int
 	absence                 time.Duration // under live load, after the preload
 }
@@ -75,6 +78,16 @@ func setQuarterLoad(s *scenario) {
 	s.backlogBytes, s.absence = 0, 35*time.Second
 }
 
+func setSchedulingDelay(mean time.Duration) option {
+	return func(s *scenario) { s.schedulingDelay = mean }
+}
+
+// setHotGroup puts 10,000 appends a second into one compacted group.
+func setHotGroup(s *scenario) {
+	s.groupCount, s.retainBytes, s.liveBytesPerSecond, s.batchRecordCount = 1, 24*mebibyte, 10e6, 4
+	s.backlogBytes, s.absence, s.keySpace = 0, 25*time.Second, 200_000
+}
+
 // newScenario applies options to the lab's default profile under kernel limits.
 func newScenario(options ...option) scenario {
 	s := scenario{
@@ -108,6 +121,9 @@ func listRows() []row {
 		{"queue-slow-compressible", newScenario(setSlowProfile, setSlowQueue, setCompressible)},
 		{"queue-compacting", newScenario(setSlowProfile, setSlowQueue, setCompacting)},
 		{"queue-quarter-load", newScenario(setQueueDisk(28*mebibyte, 2*time.Millisecond), setQuarterLoad)},
+		{"queue-quarter-load-busy-host", newScenario(setQueueDisk(28*mebibyte, 2*time.Millisecond), setQuarterLoad, setSchedulingDelay(2*time.Millisecond))},
+		{"queue-hot-group", newScenario(setQueue, setHotGroup)},
+		{"queue-replay-starved-host", newScenario(setQueue, setSchedulingDelay(10*time.Millisecond), func(s *scenario) { s.hasReplay, s.backlogBytes = true, 200e6 })},
 		{"operation-limit", newScenario(setThrottledDisk(100*mebibyte, 1000))},
 		{"disk-pauses", newScenario(setDiskPauses(20*time.Millisecond, 300*time.Millisecond))},
 		{"long-disk-pauses", newScenario(setDiskPauses(80*time.Millisecond, time.Second))},

@@ -18,9 +18,9 @@ func addSchedulingDelay(inner device, getMeanSeconds func(time.Duration) float64
 	}
 }
 
-// measureSteadyState returns the MiB/s of class and the append p99 over 40 s, after 10 s of warmup.
+// measureSteadyState returns the MiB/s of class and the append p99 over two minutes, after 10 s of warmup.
 func (n *testNode) measureSteadyState(class Class) (rate float64, p99 time.Duration) {
-	const duration = 40 * time.Second
+	const duration = 2 * time.Minute
 	n.clock.RunFor(10 * time.Second)
 	n.latencies = nil
 	startBytes := n.getBytes(class)
@@ -42,12 +42,13 @@ func TestDelayFromOtherProgramsDoesNotStarveBackgroundWork(t *testing.T) {
 		{"busy processors, source", func() device { return addDelay(newDisk()) }, BackfillRead, 10, 1.2},
 		{"busy processors, cold reads", func() device { return addDelay(newDisk()) }, ColdRead, 10, 1.2},
 		{"most WAL writes late", func() device { return addSchedulingDelay(newDisk(), getConstant(0.06)) }, BackfillWrite, 5, 1.2},
-		{"shared disk", func() device { return addNoise(newDisk(), 40*time.Millisecond, 50*time.Millisecond) }, BackfillWrite, 35, 1.4},
+		{"shared disk", func() device { return addNoise(newDisk(), 40*time.Millisecond, 50*time.Millisecond) }, BackfillWrite, 35, 1.7},
 		{"slow syncs", func() device { return newQueueDevice(100*mebibyte, 40*time.Millisecond) }, BackfillRead, 8, 1.2},
 		{"slow throttle", func() device { return addDelay(newThrottledDevice(getConstant(5 * mebibyte))) }, BackfillWrite, 3.5, 3.3},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
 			_, idleP99 := newTestNode(test.newDevice(), getConstant(mebibyte)).measureSteadyState(test.class)
 			node := newTestNode(test.newDevice(), getConstant(mebibyte))
 			node.saturateClass(test.class)

@@ -52,10 +52,11 @@ func TestUnpacedJobsWaitUntilAppendsQueueOrTheFlushLags(t *testing.T) {
 		for range 10 {
 			node.scheduler.StartUnpacedJob(Job{Class: Flush, EstimatedBytes: mebibyte, Done: func() {}, Run: func() vfs.Usage {
 				startedCount++
+				node.doneTime = time.Second
 				return vfs.Usage{WrittenBytes: mebibyte}
 			}})
 		}
-		node.clock.RunFor(time.Millisecond)
+		node.clock.RunFor(10 * time.Millisecond)
 		return startedCount
 	}
 	require.Equal(t, 1, countStartedJobs(func(*Scheduler) {}))

@@ -70,11 +70,12 @@ func addNoise(inner device, pause, meanGap time.Duration) device {
 
 // testNode runs a scheduler, a WAL with continuous live traffic, and background load in virtual time.
 type testNode struct {
-	clock     *looptest.Scheduler
-	scheduler *Scheduler
-	device    device
-	latencies []time.Duration // of live appends, one per 100 microseconds
-	doneTime  time.Duration   // of the job that ran last
+	clock            *looptest.Scheduler
+	scheduler        *Scheduler
+	device           device
+	latencies        []time.Duration // of live appends, one per 100 microseconds
+	hasSeparateSyncs bool            // a WAL write issues its sync once its data has been written
+	doneTime         time.Duration   // of the job that ran last
 }
 
 func newTestNode(disk device, getLiveBytesPerSecond func(time.Duration) float64) *testNode {
@@ -91,18 +92,26 @@ func newTestNode(disk device, getLiveBytesPerSecond func(time.Duration) float64)
 		}
 		start := n.clock.Now()
 		usage := vfs.Usage{WrittenBytes: int64(getLiveBytesPerSecond(start) * (start - batchStart).Seconds()), SyncCount: 1}
-		end := disk(start, usage)
-		for ; batchStart < start; batchStart += 100 * time.Microsecond {
-			n.latencies = append(n.latencies, end-batchStart)
-		}
 		n.scheduler.ObserveWALStart()
-		n.clock.After(end-start, func() {
+		n.issueWALWrite(usage, func() {
+			for ; batchStart < start; batchStart += 100 * time.Microsecond {
+				n.latencies = append(n.latencies, n.clock.Now()-batchStart)
+			}
 			n.scheduler.ObserveWALDone(usage)
 			writeWAL()
 		})
 	}
 	writeWAL()
 	return n
+}
+
+func (n *testNode) issueWALWrite(usage vfs.Usage, done func()) {
+	issue := func(usage vfs.Usage, done func()) { n.clock.After(n.device(n.clock.Now(), usage)-n.clock.Now(), done) }
+	if n.hasSeparateSyncs {
+		issue(vfs.Usage{WrittenBytes: usage.WrittenBytes}, func() { issue(vfs.Usage{SyncCount: 1}, done) })
+	} else {
+		issue(usage, done)
+	}
 }
 
 func (n *testNode) submitJob(class Class, usage vfs.Usage, done func()) {

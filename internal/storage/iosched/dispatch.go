@@ -124,7 +124,6 @@ func (s *Scheduler) startJob(now time.Duration, job Job) {
 	running.expiryTime = now + expiryFactor*(s.queuedTime+s.wal.meanTime)
 	s.runningJobs = append(s.runningJobs, running)
 	s.runningCount++
-	s.wal.hasJobStarted = true
 	queue.runningCount++
 	queue.startTime, queue.startedBytes = now, running.estimatedBytes
 	s.virtualTime = max(s.virtualTime, queue.virtualTime)

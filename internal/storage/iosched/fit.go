@@ -37,6 +37,7 @@ const (
 	unitCost = iota
 	requestCost
 	syncCost
+	latencyCost // once per sample: the time outside the device, which does not grow with its queue
 	costCount
 )
 
@@ -59,7 +60,9 @@ func (f *costFit) addSample(now time.Duration, sample work, elapsed time.Duratio
 	seconds := max(elapsed, minSampleTime).Seconds()
 	weight := 1 / (seconds * seconds)
 	f.weightSum, f.maxThroughput = f.weightSum+weight, max(f.maxThroughput, sample.byteCount/seconds)
-	counts := [costCount]float64{unitCost: sample.byteCount / unitBytes, requestCost: sample.requestCount, syncCost: sample.syncCount}
+	counts := [costCount]float64{
+		unitCost: sample.byteCount / unitBytes, requestCost: sample.requestCount, syncCost: sample.syncCount, latencyCost: 1,
+	}
 	for row, rowCount := range counts {
 		f.vector[row] += weight * rowCount * seconds
 		for column, columnCount := range counts {
@@ -84,17 +87,19 @@ func (f *costFit) getMeanSquareError(costs [costCount]float64) float64 {
 	return sum / float64(f.sampleCount)
 }
 
-// solveCosts uses coordinate descent from the previous costs, which can keep each within its bounds.
-func (f *costFit) solveCosts(previous load.Device) load.Device {
+// solveCosts uses coordinate descent from the previous costs, which can keep each within its bounds. Up to ambientDelay
+// of each sample may have passed outside the device.
+func (f *costFit) solveCosts(previous load.Device, ambientDelay time.Duration) load.Device {
 	costs := [costCount]float64{
 		unitCost: unitBytes / previous.BytesPerSecond, requestCost: previous.RequestTime.Seconds(), syncCost: previous.SyncTime.Seconds(),
+		latencyCost: ambientDelay.Seconds(),
 	}
 	previousCosts, samples := costs, *f
 	for index, cost := range costs {
 		weight := priorWeight / max(cost*cost, float64(f.sampleCount)/f.weightSum)
 		f.matrix[index][index] += weight
-		if index == requestCost {
-			cost /= 2 // what the samples do not attribute to requests goes to the bytes
+		if index == requestCost || index == latencyCost {
+			cost /= 2 // what the samples do not attribute to these goes to bytes and syncs
 		}
 		f.vector[index] += weight * cost
 	}
@@ -108,6 +113,7 @@ func (f *costFit) solveCosts(previous load.Device) load.Device {
 			costs[row] += residual / f.matrix[row][row]
 			costs[unitCost] = min(max(costs[unitCost], minUnitCost), unitBytes/minBytesPerSecond)
 			costs[requestCost] = min(max(costs[requestCost], 0), costs[unitCost]*maxRequestBytes/unitBytes)
+			costs[latencyCost] = min(max(costs[latencyCost], 0), ambientDelay.Seconds())
 			costs[syncCost] = min(max(costs[syncCost], 0), maxSyncTime.Seconds())
 		}
 	}

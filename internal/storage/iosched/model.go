@@ -39,6 +39,7 @@ type operation struct {
 	// sampleStart is the completion that preceded its start, or its start if the device was idle.
 	sampleStart time.Duration
 	completed   work // since sampleStart
+	isWAL       bool
 	isOvertaken bool // a later operation has completed first
 }
 
@@ -66,14 +67,17 @@ func (m *model) startOperation(now time.Duration, started *operation) {
 	if len(m.outstanding) == 0 {
 		m.progressTime = now
 	}
-	*started = operation{sampleStart: m.progressTime}
+	started.sampleStart = m.progressTime
 	m.outstanding = append(m.outstanding, started)
 }
 
 // finishOperation returns by how much the sample exceeded its prediction.
 func (m *model) finishOperation(now time.Duration, finished *operation, done work, ambientDelay time.Duration) (unexplainedDelay time.Duration) {
 	finishedIndex, elapsed := slices.Index(m.outstanding, finished), max(now-finished.sampleStart, 1)
+	// An operation between a WAL write's data and its sync has waited for an unknown part of that write.
+	isUsable := done.byteCount+done.syncCount > 0
 	for index, other := range m.outstanding {
+		isUsable = isUsable && (index >= finishedIndex || !other.isWAL)
 		share := 1.0
 		if index > finishedIndex && finished.isOvertaken {
 			// It has several steps or ran in parallel, so a part of it preceded the other's sample.
@@ -84,15 +88,15 @@ func (m *model) finishOperation(now time.Duration, finished *operation, done wor
 	}
 	m.outstanding, m.progressTime = slices.Delete(m.outstanding, finishedIndex, finishedIndex+1), now
 	unexplainedDelay = elapsed - finished.completed.getTime(m.device)
-	if done.byteCount+done.syncCount > 0 {
-		m.addSample(now, finished.completed, elapsed, elapsed > slowFactor*(elapsed-unexplainedDelay+ambientDelay))
+	if isUsable {
+		m.addSample(now, finished.completed, elapsed, ambientDelay, elapsed > slowFactor*(elapsed-unexplainedDelay+ambientDelay))
 	}
 	return unexplainedDelay
 }
 
 // addSample refits the costs when enough samples have arrived. If the device has become much slower, the earlier samples
 // would outweigh the later ones, so it then uses only those.
-func (m *model) addSample(now time.Duration, sample work, elapsed time.Duration, isSlow bool) {
+func (m *model) addSample(now time.Duration, sample work, elapsed, ambientDelay time.Duration, isSlow bool) {
 	m.fit.addSample(now, sample, elapsed)
 	if !isSlow {
 		m.slowRun = slowRun{}
@@ -104,7 +108,7 @@ func (m *model) addSample(now time.Duration, sample work, elapsed time.Duration,
 	} else if !m.fit.isComplete(now) {
 		return
 	}
-	m.device = m.fit.solveCosts(m.device)
+	m.device = m.fit.solveCosts(m.device, ambientDelay)
 	m.fit, m.slowRun = costFit{}, slowRun{}
 }
 

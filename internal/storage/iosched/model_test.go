@@ -100,3 +100,14 @@ func TestUrgentClassDoesNotWaitForItsEarlierLowWeight(t *testing.T) {
 	node.clock.RunFor(time.Second)
 	require.Greater(t, node.getBytes(Compaction)-startBytes, 1.0*mebibyte)
 }
+
+func TestSeparateSyncOfAWALWriteDoesNotWaitForAWholeWindow(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(newQueueDevice(32*mebibyte, 2*time.Millisecond), getConstant(8*mebibyte))
+	node.hasSeparateSyncs = true
+	node.saturateClass(BackfillRead)
+	rate, p99 := node.measureSteadyState(BackfillRead)
+	t.Logf("%.1f MiB/s, p99 %v", rate, p99)
+	require.Greater(t, rate, 18.0)
+	require.Less(t, p99, 30*time.Millisecond)
+}

@@ -67,16 +67,15 @@ type Scheduler struct {
 	recentRate float64
 	clockTime  time.Duration
 
-	virtualTime    float64       // of the job that started last
-	yieldEndTime   time.Duration // until when deferrable classes yield
-	wakeupTime     time.Duration // of the earliest pending timer, or never
-	dispatchAction func()        // the method value of dispatchJobs, allocated once
+	virtualTime  float64       // of the job that started last
+	yieldEndTime time.Duration // until when deferrable classes yield
+	wakeupTime   time.Duration // of the earliest pending timer, or never
 }
 
 // New returns an idle scheduler.
 func New(eventLoop loop.Loop) *Scheduler {
 	s := &Scheduler{loop: eventLoop, model: model{device: initialDevice}, wakeupTime: never, clockTime: eventLoop.Now()}
-	s.dispatchAction, s.latency.share = s.dispatchJobs, initialLatencyShare
+	s.latency.share = initialLatencyShare
 	s.updateWeights()
 	s.ObserveLoad(load.Load{Budget: load.DivideTarget(defaultLatencyTarget)})
 	return s
@@ -105,6 +104,7 @@ func (s *Scheduler) ObserveLoad(current load.Load) {
 		s.yieldEndTime = now + yieldDuration
 	}
 	s.updateMaxOperationBytes()
+	s.dispatchJobs()
 }
 
 // SetPressure tells how close a class's backlog is to refusing appends, from 0 to 1.

@@ -17,17 +17,20 @@ const (
 	// throttleHeadroom is the share of a measured limit that stays unused at first.
 	throttleHeadroom = 0.05
 	// agreementTolerance is the relative difference up to which two measurements confirm each other.
-	agreementTolerance = 0.12
+	agreementTolerance  = 0.12
+	maxMeasurementCount = 16
 	// The rate returns to a measured limit after probeTime, and grows with the cube of the time.
 	probeTime = 5 * time.Second
 	// minProbeUtilization is the share of the rate that the writes must use for that time to count.
 	minProbeUtilization = 0.7
 	// provisionalGrowthTime is the time in which the rate grows by a factor of e until the limit has been measured.
 	provisionalGrowthTime = time.Second
-	// Above maxNoiseLevel, stalls that end with the slices may be a coincidence.
-	maxNoiseLevel = 0.5
+	// maxNoiseCount is the most stalls that it takes to find a throttle after pauses of another origin.
+	maxNoiseCount = 6
 	// guessPeriod is the least time between two provisional limits.
 	guessPeriod = 30 * time.Second
+	// minGuessBytesPerSecond keeps a stall of an idle disk from stopping the writes that follow it.
+	minGuessBytesPerSecond = 8 << 20
 	// maxProbeFactor is the multiple of the limit at which the throttle is taken to be gone.
 	maxProbeFactor = 4
 	// maxThrottleBurst is the idle time for which the bucket keeps credit. It covers late timers.
@@ -52,8 +55,11 @@ type throttle struct {
 	writtenBytes       int64   // since stallEndTime
 	wasIdle            bool    // since stallEndTime, no writing job was waiting or running at some time
 	previousThroughput float64 // between the two stalls before, or 0 if they were no measurement
-	// noiseLevel counts the stalls that did not end with a slice, and halves with each that did.
-	noiseLevel    float64
+	// meanThroughput is that of the consecutive measurements. Large writes can fall on either side of a stall's end.
+	meanThroughput   float64
+	measurementCount int
+	// noiseCount is the repeated stalls that did not end with a slice, less those that did.
+	noiseCount    int
 	nextGuessTime time.Duration
 	repeatTime    time.Duration
 	cutCount      int64
@@ -109,30 +115,41 @@ func (t *throttle) recordWrite(byteCount int64) {
 func (t *throttle) observeStall(now, delay time.Duration, isLong bool) {
 	gap := now - t.stallEndTime
 	if gap < throttleSlice-sliceTolerance {
+		t.countNoise()
 		return
 	}
 	var throughput float64
-	if gap < maxStallSlices*throttleSlice+sliceTolerance && (gap-gap.Round(throttleSlice)).Abs() < sliceTolerance {
-		if t.noiseLevel /= 2; !t.wasIdle {
-			throughput = float64(t.writtenBytes) / gap.Seconds()
-		}
-		if t.noiseLevel <= maxNoiseLevel {
+	switch {
+	case gap > maxStallSlices*throttleSlice+sliceTolerance:
+	case (gap - gap.Round(throttleSlice)).Abs() > sliceTolerance:
+		t.countNoise()
+	default:
+		if t.noiseCount = max(t.noiseCount-1, 0); t.noiseCount == 0 {
 			t.repeatTime = now
 		}
+		if !t.wasIdle {
+			throughput = float64(t.writtenBytes) / gap.Seconds()
+		}
+	}
+	if throughput == 0 {
+		t.meanThroughput, t.measurementCount = 0, 0
 	} else {
-		t.noiseLevel = min(t.noiseLevel+1, 16*maxNoiseLevel)
+		t.measurementCount = min(t.measurementCount+1, maxMeasurementCount)
+		t.meanThroughput += (throughput - t.meanThroughput) / float64(t.measurementCount)
 	}
 	switch {
-	case t.noiseLevel <= maxNoiseLevel && isClose(throughput, t.previousThroughput):
-		t.setLimit(now, delay, (throughput+t.previousThroughput)/2, true)
+	case t.noiseCount == 0 && isClose(throughput, t.previousThroughput):
+		t.setLimit(now, delay, min((throughput+t.previousThroughput)/2, t.meanThroughput), true)
 	case t.isConfirmed && t.probedTime > probeTime && isClose(throughput, t.limit):
 		t.setLimit(now, delay, (throughput+t.limit)/2, true)
 	case t.limit == 0 && isLong && now >= t.nextGuessTime:
 		t.nextGuessTime = now + guessPeriod
-		t.setLimit(now, delay, t.recentRate, false)
+		t.setLimit(now, delay, max(t.recentRate, minGuessBytesPerSecond), false)
 	}
 	t.stallEndTime, t.writtenBytes, t.wasIdle, t.previousThroughput = now, 0, false, throughput
 }
+
+func (t *throttle) countNoise() { t.noiseCount = min(t.noiseCount+1, maxNoiseCount) }
 
 func (t *throttle) forgetLimit() { t.limit, t.isConfirmed, t.previousThroughput = 0, false, 0 }
 

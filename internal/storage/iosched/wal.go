@@ -32,8 +32,6 @@ type walState struct {
 	ambientDelay time.Duration
 	// heldTime is the period that preceded the latest write, if jobs were running.
 	heldTime time.Duration
-	// hasJobStarted reports a job since the start of the latest write.
-	hasJobStarted bool
 }
 
 // GetWALDelay returns how long the next WAL write should wait. The completion of a job can shorten that, because the WAL
@@ -43,24 +41,19 @@ func (s *Scheduler) GetWALDelay() time.Duration {
 }
 
 func (s *Scheduler) getWALPeriod() time.Duration {
-	now := s.loop.Now()
-	period := s.throttle.getWALPeriod(now, s.load.Budget.Disk/2)
+	period := s.throttle.getWALPeriod(s.loop.Now(), s.load.Budget.Disk/2)
 	if s.queuedCount > 0 {
-		period = max(period, s.getNextWALTime(now)-s.wal.startTime)
+		period = max(period, s.getNextWALTime()-s.wal.startTime)
 	}
 	return period
 }
 
 // getNextWALTime returns when the next WAL write may start while jobs fill the device.
-func (s *Scheduler) getNextWALTime(now time.Duration) time.Duration {
-	endTime := s.wal.endTime
-	if s.wal.isWriting {
-		endTime = max(s.wal.startTime+s.wal.meanTime, now)
-	}
+func (s *Scheduler) getNextWALTime() time.Duration {
 	// However late appends are, jobs have the device to themselves after each write.
 	syncTime := s.model.device.SyncTime
 	guaranteedTime := max(min(syncTime, scaleDuration(s.budget.Disk, overrunShare)), scaleDuration(syncTime, minJobShare))
-	return max(s.wal.startTime+s.getBusyWALPeriod(), endTime+guaranteedTime)
+	return max(s.wal.startTime+s.getBusyWALPeriod(), s.wal.endTime+guaranteedTime)
 }
 
 // getBusyWALPeriod returns the time from the start of one WAL write to the next while jobs fill the device. An append waits
@@ -75,9 +68,9 @@ func (s *Scheduler) getBusyWALPeriod() time.Duration {
 func (s *Scheduler) ObserveWALStart() {
 	now := s.loop.Now()
 	s.wal.heldTime = min(s.getWALPeriod(), now-s.wal.startTime)
-	s.wal.isWriting, s.wal.startTime, s.wal.hasJobStarted = true, now, false
+	s.wal.isWriting, s.wal.startTime = true, now
+	s.wal.operation = operation{isWAL: true}
 	s.model.startOperation(now, &s.wal.operation)
-	s.loop.Post(s.dispatchAction) // so that the write reaches the device first
 }
 
 // ObserveWALDone is called when that write has finished.

@@ -2,6 +2,7 @@ package iosched
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -9,7 +10,7 @@ const (
 	// overrunShare is the part of Budget.Disk by which jobs may overrun the start of the next WAL write.
 	overrunShare = 0.5
 	// ambientShare is the part of the ambient delay that jobs may add to it.
-	ambientShare = 0.6
+	ambientShare = 0.8
 	// jobTimeFactor times the overrun is the device time from which submitters derive the size of their jobs.
 	jobTimeFactor = 1.5
 	// initialWindowBytes may be in progress on a device that has been idle.
@@ -26,41 +27,34 @@ func (s *Scheduler) getOverrunTime() time.Duration {
 }
 
 // getRoomTime returns the device time that a job of class may take if it starts now. The window reaches to the start of the
-// next WAL write, so the device stays busy although that write finds it nearly empty.
+// next WAL write, so the device stays busy although that write finds it nearly empty. During a write it is only the overrun,
+// because the write's sync is a separate request that would wait behind the jobs.
 func (s *Scheduler) getRoomTime(now time.Duration, class Class) time.Duration {
-	queuedTime := s.queuedTime
-	if s.wal.isWriting {
-		queuedTime += s.wal.meanTime
-	}
-	// Only a completion proves progress, beyond that of the operation at the head of the queue.
-	queuedTime -= min(now-s.model.progressTime, s.getHeadTime(), queuedTime)
-	untilWALWrite := max(s.getNextWALTime(now)-now, 0)
 	// A job that waits for a processor does not occupy the device, and a foreign writer must not take all of it.
-	window := untilWALWrite + s.getOverrunTime() + scaleDuration(s.wal.ambientDelay, ambientShare)
+	window := s.getOverrunTime() + scaleDuration(s.wal.ambientDelay, ambientShare)
+	if !s.wal.isWriting {
+		window += max(s.getNextWALTime()-now, 0)
+	}
 	// The WAL's bytes are the input of a class under pressure, so it must keep up with them.
 	if pressure := s.queues[class].pressure; class == Flush || s.load.IsSaturated() {
 		window += scaleDuration(max(s.wal.meanTime, s.budget.Disk), pressureFactor*pressure*pressure)
 	}
-	return window - queuedTime
+	return window - s.queuedTime + s.getHeadProgress(now)
 }
 
-// getHeadTime returns the device time of the oldest outstanding operation in the window.
-func (s *Scheduler) getHeadTime() time.Duration {
-	for _, job := range s.runningJobs {
-		if job.isQueued && (!s.wal.isWriting || job.startTime < s.wal.startTime) {
-			return job.estimatedTime
-		}
+// getHeadProgress returns the device time that the oldest job in the window has probably had. Only a completion proves more.
+func (s *Scheduler) getHeadProgress(now time.Duration) time.Duration {
+	index := slices.IndexFunc(s.runningJobs, func(job *runningJob) bool { return job.isQueued })
+	if index < 0 || s.wal.isWriting && s.wal.startTime <= s.runningJobs[index].startTime {
+		return 0
 	}
-	if s.wal.isWriting {
-		return s.wal.meanTime
-	}
-	return 0
+	return min(now-s.model.progressTime, s.runningJobs[index].estimatedTime)
 }
 
-// hasRoom reports whether the next job of class fits into the window. One job of any size may follow each WAL write, which
-// guarantees progress however slow the device is.
+// hasRoom reports whether the next job of class fits into the window. An empty window takes a job of any size after each WAL
+// write, and beside one that has stalled, which guarantees progress however slow the device is.
 func (s *Scheduler) hasRoom(now time.Duration, class Class) bool {
-	if s.queuedCount == 0 && (!s.wal.isWriting || !s.wal.hasJobStarted) {
+	if s.queuedCount == 0 && (!s.wal.isWriting || now-s.wal.startTime > s.budget.Target+s.wal.meanTime) {
 		return true
 	}
 	job := s.queues[class].jobs[0]
