@@ -37,7 +37,9 @@ func (w *window) getAllowance() time.Duration {
 	commitShare := float64(w.drain.getCommitCount()) / manyCommitsPerSample
 	jitter := scaleDuration(jitterFactor*w.drain.getJitter(), min(commitShare, w.usage.diskHeadroom))
 	allowance := min(hostDelay+jitter, maxAllowanceFactor*w.budget.Target)
-	return scaleDuration(allowance, min(w.usage.getProcessorHeadroom(), w.usage.backlogBreadth))
+	// A disk with a queue of the whole target stays busy during any such delay.
+	walHeadroom := 1 - float64(w.getWALQueueTime())/float64(w.budget.Target)
+	return scaleDuration(allowance, min(w.usage.getProcessorHeadroom(), w.usage.backlogBreadth, walHeadroom))
 }
 
 // scaleDuration limits share to the range from 0 to 1.

@@ -111,7 +111,7 @@ func (m *drainMeter) computeRate() float64 {
 		sum += sample.bytesPerSecond
 		squareSum += float64(sample.bytesPerSecond * sample.bytesPerSecond) // the conversion forbids a fused operation
 		bytes, duration = bytes+float64(sample.bytes), duration+sample.duration
-		isBursty = isBursty && sample.lowestLatency > sampleInterval/2
+		isBursty = isBursty && sample.latencySum > time.Duration(sample.commitCount)*sampleInterval/2
 	}
 	if isBursty {
 		return bytes / duration.Seconds()

@@ -150,8 +150,11 @@ func (w *window) isSuddenRise(now, latency time.Duration) bool {
 // removeWALQueue returns latency without the time that the disk needs for the queue of the WAL. Other leaders can keep
 // that queue up during a probe, and a window that was sized by it would lengthen it.
 func (w *window) removeWALQueue(latency time.Duration) time.Duration {
-	queueTime := w.device.GetTime(float64(w.walQueueBytes), 0, 0)
-	return max(latency-queueTime, min(latency, w.roundTrip+w.device.SyncTime))
+	return max(latency-w.getWALQueueTime(), min(latency, w.roundTrip+w.device.SyncTime))
+}
+
+func (w *window) getWALQueueTime() time.Duration {
+	return w.device.GetTime(float64(w.walQueueBytes), 0, 0)
 }
 
 func (w *window) recordCommit(now time.Duration, size int, latency time.Duration) {

@@ -125,7 +125,8 @@ func (s *Service) advanceFlow(f *flow, hasTurn bool) (outcome attemptOutcome) {
 		if outcome == appendProposed {
 			s.queue.Serve(&f.turn)
 			hasTurn = false
-		} else if outcome == appendExpired {
+		}
+		if outcome == appendExpired {
 			s.expireFlow(f, request)
 		}
 	}
