@@ -109,6 +109,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} drops log lines"
           description: The process that reads its standard error has stopped or exited. The node keeps serving.
+      - alert: PacelogAuditEventsDropped
+        expr: increase(pacelog_audit_dropped_events_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops audit events"
+          description: Its audit-log file is blocked or cannot be written. The node keeps serving.
       - alert: PacelogGroupsUnderReplicated
         expr: sum by (job) (pacelog_groups_under_replicated) > 0 unless on (job) pacelog_maintenance == 1
         for: 1h

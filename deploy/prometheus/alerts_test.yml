@@ -39,6 +39,13 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="PacelogLogLinesDropped",alertstate="firing"})', eval_time: 5m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="PacelogLogLinesDropped",alertstate="firing"})', eval_time: 7m, exp_samples: [{value: 1}]}
+  - name: PacelogAuditEventsDropped
+    interval: 1m
+    input_series:
+      - {series: 'pacelog_audit_dropped_events_total{job="pacelog",instance="a"}', values: 0+0x5 9+0x5}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="PacelogAuditEventsDropped",alertstate="firing"})', eval_time: 5m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="PacelogAuditEventsDropped",alertstate="firing"})', eval_time: 7m, exp_samples: [{value: 1}]}
   - name: PacelogAppendLatencyHigh
     interval: 1m
     input_series:

@@ -85,7 +85,7 @@ func NewRootCommand() *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	addSection("Run:", newDevCommand(), NewServeCommand(server.Dependencies{}))
-	addSection("Records:", newProduceCommand(), newConsumeCommand(), newBenchCommand())
+	addSection("Records:", newProduceCommand(), newConsumeCommand(), newGetCommand(), newBenchCommand())
 	addSection("Operate:", newClusterCommand(), newNodeCommand(), newTopicCommand(), newGroupCommand(), newConsumerGroupCommand(),
 		newBackupCommand())
 	addSection("Secure:", newCertCommand(), newUserCommand(), newACLCommand())

@@ -37,6 +37,7 @@ var (
 	errUnknownTopic     = errorKind{http.StatusNotFound, "unknown_topic"}
 	errUnknownPartition = errorKind{http.StatusNotFound, "unknown_partition"}
 	errUnknownProducer  = errorKind{http.StatusNotFound, "unknown_producer"}
+	errUnknownKey       = errorKind{http.StatusNotFound, "unknown_key"}
 	errRequestTimeout   = errorKind{http.StatusRequestTimeout, "request_timeout"}
 	errFencedEpoch      = errorKind{http.StatusConflict, "fenced_epoch"}
 	errSequenceConflict = errorKind{http.StatusConflict, "sequence_conflict"}

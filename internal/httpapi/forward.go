@@ -52,6 +52,10 @@ func (s *Server) serveForwardedCall(payload []byte, reply func([]byte)) {
 		s.serveForwardedRead(request, reply)
 		return
 	}
+	if request.kind == keyKind {
+		go func() { reply(new(s.runLocally(request)).encode()) }()
+		return
+	}
 	request.start(s.node, func(response groupResponse) { reply(response.encode()) })
 }
 
@@ -193,6 +197,9 @@ func (s *Server) runAttempt(d *dispatch, timeout time.Duration) groupResponse {
 }
 
 func (s *Server) runLocally(request *groupRequest) groupResponse {
+	if request.kind == keyKind {
+		return s.findKeyOffset(request.group, request.batch)
+	}
 	response, err := node.Await(s.stopContext, func(done func(groupResponse)) { request.start(s.node, done) })
 	if err != nil {
 		response.err = node.ErrOutcomeUnknown

@@ -23,6 +23,7 @@ const (
 	previousAppendKind  // the request's offset is NamedProducer.LastMappedGroupCount
 	timestampKind       // the request's offset is the timestamp
 	uncommittedReadKind // readKind with open and aborted transactions, from version.Cluster5 on
+	keyKind             // the request's batch is a key, from version.Cluster5 on; see Server.findKeyOffset
 )
 
 func (k requestKind) isRead() bool { return k == readKind || k == uncommittedReadKind }
@@ -172,7 +173,7 @@ func decodeGroupRequest(payload []byte) (*groupRequest, error) {
 	switch {
 	case r.Err != nil:
 		return nil, r.Err
-	case request.kind > uncommittedReadKind || request.consistency > node.Local,
+	case request.kind > keyKind || request.consistency > node.Local,
 		(request.kind == producerKind || request.kind == previousAppendKind) && request.producer == nil:
 		return nil, wire.ErrMalformed
 	case request.kind == appendKind:

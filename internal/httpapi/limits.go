@@ -36,10 +36,13 @@ type Limits struct {
 	IdleTimeout time.Duration
 	// StallTimeout ends a request whose body or response makes no progress.
 	StallTimeout time.Duration
+	// KeyIndexBytes bounds the indexes of all groups; see keyIndexes.
+	KeyIndexBytes int64
 }
 
 func (l *Limits) fillDefaults() {
 	l.MaxConnections = cmp.Or(l.MaxConnections, 10_000)
+	l.KeyIndexBytes = cmp.Or(l.KeyIndexBytes, 32<<20)
 	l.IdleTimeout = cmp.Or(l.IdleTimeout, 10*time.Minute)
 	l.StallTimeout = cmp.Or(l.StallTimeout, 30*time.Second)
 }

@@ -127,6 +127,34 @@ paths:
                         leader_address: {type: string, description: The leader's HTTP host and port.}
                         replicas: {type: array, items: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/topics/{topic}/latest:
+    get:
+      operationId: getLatestRecord
+      summary: Get the latest committed record of a key
+      description: >-
+        Linearizable within a partition. Without partition, it takes the first partition with a record of the key, among those of the
+        default partitioners of Kafka and then librdkafka, for the newest partition count first. A missing key or a tombstone gives 404 unknown_key.
+      parameters:
+        - $ref: "#/components/parameters/topic"
+        - {name: key, in: query, description: The key as text. This or key_base64 is required., schema: {type: string}}
+        - $ref: "#/components/parameters/key_base64"
+        - {name: partition, in: query, description: The only partition to search., schema: {type: integer, minimum: 0, maximum: 2147483647}}
+        - $ref: "#/components/parameters/topic_id"
+        - $ref: "#/components/parameters/encoding"
+        - $ref: "#/components/parameters/timeout_ms"
+      responses:
+        "200":
+          description: The record.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [record, topic_id, partition]
+                properties:
+                  record: {$ref: "#/components/schemas/Record"}
+                  topic_id: {type: string}
+                  partition: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
   /v1/topics/{topic}/partitions/{partition}/records:
     get:
       operationId: readRecords
@@ -396,6 +424,7 @@ components:
             - unknown_topic
             - unknown_partition
             - unknown_producer
+            - unknown_key
             - request_timeout
             - fenced_epoch
             - sequence_conflict

@@ -27,7 +27,7 @@ func TestOpenAPIListsEveryRouteAndParameter(t *testing.T) {
 	routes := server.getDataRoutes()
 	require.Len(t, document.Paths, len(routes))
 	parametersByRoute := map[string][]string{
-		"append": appendParameters, "producer": producerParameters, "topic": topicParameters, "read": readParameters, "tail": tailParameters,
+		"append": appendParameters, "producer": producerParameters, "topic": topicParameters, "read": readParameters, "tail": tailParameters, "latest": latestParameters,
 	}
 	for _, route := range routes {
 		method, path, _ := strings.Cut(route.pattern, " ")

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -91,6 +92,7 @@ type Server struct {
 	forwardedWaitCount atomic.Int64
 
 	previousAppends previousAppendCache
+	keyIndexes      keyIndexes
 	// stopContext ends tails and long polls at Close.
 	stopContext context.Context
 	stop        context.CancelFunc
@@ -101,6 +103,7 @@ func New(config Config) *Server {
 	config.Limits.fillDefaults()
 	s := &Server{config: config, node: config.Node, liveAppendBytes: semaphore.NewWeighted(maxLiveAppendBytes)}
 	s.stopContext, s.stop = context.WithCancel(context.Background())
+	s.keyIndexes.byGroup, s.keyIndexes.cpuSlots = map[ids.Group]*keyIndex{}, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 	s.metrics = newServerMetrics(s)
 	s.httpServer = &http.Server{
 		Handler:           s.guardRequests(s.newRouter()),
@@ -187,6 +190,7 @@ func (s *Server) getDataRoutes() []route {
 		{"producer", "GET /v1/topics/{topic}/producers/{producer}", userAccess, s.getProducer},
 		{"topic", "GET /v1/topics/{topic}", userAccess, s.getTopic},
 		{"read", "GET /v1/topics/{topic}/partitions/{partition}/records", userAccess, s.readRecords},
+		{"latest", "GET /v1/topics/{topic}/latest", userAccess, s.getLatestRecord},
 		{"tail", "GET /v1/topics/{topic}/partitions/{partition}/tail", userAccess, s.tailRecords},
 		{"health", "GET /healthz", publicAccess, getHealth},
 		{"health", "GET /readyz", publicAccess, s.getReadiness},

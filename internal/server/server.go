@@ -206,6 +206,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 		AllowedHosts: []string{getHost(s.config.HTTPAddress), getHost(s.config.AdvertisedHTTPAddress)},
 		Memory:       budgets,
 	}
+	httpConfig.Limits.KeyIndexBytes = memoryLimitBytes / 16
 	limits := s.getConnectionLimits()
 	kafkaConfig.Limits.MaxConnections, httpConfig.Limits.MaxConnections = limits.kafkaCount, limits.httpCount
 	if s.certificates != nil {

@@ -210,6 +210,7 @@ func TestChartServesBothListenersThroughAHungNodeAndARollingUpdate(t *testing.T)
 		basePort := manifests["Service/"+name].Spec.Ports[0].Port
 		client := newProxyClient(t, n.getAddress(host), basePort, dial, login, kgo.ConsumerGroup(name))
 		requireProxyAddresses(t, client, n.getAddress(host), int32(basePort), nodeCount)
+		defer client.Close() // before the cleanup kills the nodes, so that it can leave its consumer group
 		clients = append(clients, client)
 	}
 	producedCount := 0

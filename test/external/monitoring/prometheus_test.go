@@ -49,7 +49,7 @@ func TestAlertRules(t *testing.T) {
 
 func TestMetricsOfARunningCluster(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{UseTLS: true})
+	cluster := testcluster.Start(t, testcluster.Options{UseTLS: true, Arguments: []string{"--audit-log", t.TempDir() + "/audit.jsonl"}})
 	cluster.CreateTopic(api.CreateTopicRequest{Name: "events", GroupCount: 300, Config: map[string]string{"cleanup.policy": "compact"}})
 	// A compacted topic refuses a record without a key, which makes the counter of dropped records appear.
 	client := cluster.NewKafkaClient(kgo.RequiredAcks(kgo.NoAck()), kgo.DisableIdempotentWrite())

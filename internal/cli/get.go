@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"fmt"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"pacelog/internal/api"
+)
+
+func newGetCommand() *cobra.Command {
+	var group int32
+	var command *cobra.Command
+	command = newAdminCommand(&cobra.Command{
+		Use:   "get TOPIC KEY",
+		Short: "Print the latest value of a key",
+		Long: `Print the latest committed value of a key, and a newline. It fails if the key has no record, or
+its last one is a tombstone. The first lookup in a group waits until the leader has indexed it.`,
+		Example: `  pacelog get shipments SHIP-1042
+  pacelog get shipments SHIP-1042 --json`,
+	}, func(s *session, arguments []string) error {
+		query := url.Values{"key": {arguments[1]}, "encoding": {"base64"}}
+		if command.Flags().Changed("group") {
+			query.Set("partition", fmt.Sprint(group))
+		}
+		latest, err := retryTransient(s.ctx, s.connection.timeout, func() (*api.LatestRecord, error) {
+			return s.client.GetLatestRecord(s.ctx, arguments[0], query)
+		})
+		if err != nil {
+			return err
+		}
+		if s.isJSON {
+			return s.print(latest, nil)
+		}
+		_, err = command.OutOrStdout().Write(append(latest.Record.Value, '\n'))
+		return err
+	})
+	command.Flags().Int32Var(&group, "group", 0, "`index` of the group to search (default: those of the default partitioners)")
+	return command
+}

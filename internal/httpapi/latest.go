@@ -1,0 +1,130 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"pacelog/internal/auth"
+	"pacelog/internal/batch"
+	"pacelog/internal/controller"
+	"pacelog/internal/node"
+	"pacelog/internal/version"
+)
+
+var latestParameters = []string{"key", "key_base64", "partition", "topic_id", "encoding", "timeout_ms"}
+
+// listLookupPartitions returns the partitions of listKeyPartitions, those of the newest partition count first.
+func listLookupPartitions(topic *controller.Topic, key []byte) (indexes []int) {
+	for _, groupCount := range slices.Backward(slices.Concat(topic.PreviousGroupCounts, []int{len(topic.Groups)})) {
+		for _, index := range []int{mapKey(key, groupCount), int(crc32.ChecksumIEEE(key)) % groupCount} {
+			if !slices.Contains(indexes, index) {
+				indexes = append(indexes, index)
+			}
+		}
+	}
+	return indexes
+}
+
+// getLatestRecord returns the newest committed record of a key.
+func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
+	topic, failure := s.findTopic(r.Context(), r.PathValue("topic"), principal, auth.Consume)
+	if failure != nil {
+		return failure
+	}
+	if failure := s.checkQuota(controller.Fetched, principal); failure != nil {
+		return failure
+	}
+	query := parseParameters(r, latestParameters)
+	key, requestedIndex, expectedTopicID := query.getKey(), query.getPartition(), query.getTopicID()
+	c := &cursor{
+		server: s, consistency: node.Linearizable, timeout: query.getDuration("timeout_ms", defaultTimeout, time.Millisecond),
+		forceBase64: query.getChoice("encoding", "auto", "base64") == "base64", filter: recordFilter{minTimestamp: math.MinInt64, maxTimestamp: math.MaxInt64},
+	}
+	switch {
+	case query.failure != nil:
+		return query.failure
+	case key == nil:
+		return newError(errInvalid, "give key or key_base64")
+	case s.node.GetCatalog().ClusterVersion < version.Cluster5:
+		return newError(errInvalid, "the lookup of a key needs cluster version 5; run 'pacelog cluster finalize-upgrade'")
+	}
+	// A growth that this node has missed would hide the key's newest partition.
+	if topic, failure = s.confirmTopic(r.Context(), topic); failure == nil {
+		topic, failure = s.findExpectedTopic(topic, expectedTopicID)
+	}
+	if failure != nil {
+		return failure
+	}
+	indexes := []int{int(requestedIndex)}
+	if requestedIndex == noPartition {
+		indexes = listLookupPartitions(topic, key)
+	}
+	c.memory = s.newExchange(s.config.Memory.Responses, w, c.timeout)
+	c.memory.isMultiplexed = r.ProtoMajor > 1
+	defer c.memory.Release()
+	for _, index := range indexes {
+		if c.target, failure = s.getIndexedPartition(topic, int64(index)); failure != nil {
+			return failure
+		}
+		found, failure := c.readLatestRecord(r.Context(), key)
+		if failure := cmp.Or(failure, recheckRight(principal, auth.Consume, topic.Name)); failure != nil {
+			return failure
+		}
+		if found.isTombstone {
+			break
+		}
+		if found.body != nil {
+			body := fmt.Appendf(found.body, `,"topic_id":%q,"partition":%d}`+"\n", formatTopicID(topic), index)
+			s.config.Quotas.Charge(getQuotaClient(controller.Fetched, principal), len(body))
+			writeJSONHeader(w, http.StatusOK)
+			_ = c.memory.sendBody(w, body) // An error means that the client is gone.
+			return nil
+		}
+	}
+	return newError(errUnknownKey, "key %s has no value in topic %q", quoteInput(string(key)), topic.Name)
+}
+
+// latestRecord is the zero value if a partition has no record of the key.
+type latestRecord struct {
+	body        []byte // an open JSON object
+	isTombstone bool
+}
+
+func (c *cursor) readLatestRecord(ctx context.Context, key []byte) (found latestRecord, failure *apiError) {
+	// Compaction or retention can remove the record between the lookup and the read. If the next lookup has no newer one,
+	// the key is gone.
+	for removedOffset, deadline := int64(noKeyOffset), time.Now().Add(c.timeout); ; {
+		if failure := c.memory.reserveBytes(0); failure != nil {
+			return latestRecord{}, failure
+		}
+		response, failure := c.runRequest(ctx, groupRequest{kind: keyKind, batch: key})
+		if failure != nil || response.offset == noKeyOffset || response.offset == removedOffset {
+			return latestRecord{}, failure
+		}
+		isRead, hasOtherKey := false, false
+		c.nextOffset = response.offset
+		found.body, _, failure = c.readPage(ctx, `{"record":`, pageLimits{maxRecords: 1, maxBytes: 1}, func(buffer []byte, record *batch.Record) []byte {
+			isRead, hasOtherKey, found.isTombstone = record.Offset == response.offset, !bytes.Equal(record.Key, key), record.Value == nil
+			return appendRecordJSON(buffer, record, c.forceBase64)
+		})
+		switch {
+		case failure != nil && failure.kind != errOffsetOutOfRange:
+			return latestRecord{}, failure
+		case isRead && hasOtherKey:
+			return latestRecord{}, newError(errInternal, "the key at offset %d of partition %d has the same 64-bit hash; transfer the leadership to rebuild the index", response.offset, c.target.index)
+		case isRead && failure == nil:
+			return found, nil
+		case time.Now().After(deadline):
+			return latestRecord{}, newError(errUnavailable, "the record at offset %d of topic %q partition %d was removed during the lookup; retry", response.offset, c.target.topic.Name, c.target.index)
+		case failure != nil || c.nextOffset > response.offset:
+			removedOffset = response.offset
+		}
+	}
+}

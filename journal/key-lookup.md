@@ -1,0 +1,29 @@
+# The latest value of a key
+
+**The index is derived from reads, on demand, and lives in the leader's memory.** The first lookup in a group starts a goroutine that reads the committed log and
+maps a 64-bit hash of each key to its newest offset. A stored index per segment would survive restarts. But every replica would pay for it on every append, and it would
+need a format, and a place in compaction, catch-up, backup and erasure. This one costs nothing in a topic that nobody queries, so it needs no topic setting, and transactions and
+compaction come right with the committed read. The price is a scan after each change of leader, and a bound on the number of keys.
+
+**Linearizability.** The goroutine answers a query only after a linearizable read that began later and reached its own stable end. Stopping at an earlier end would be wrong,
+because compaction can remove a record below it in favor of one above it. Answering between two pages could show the middle of a transaction. The index ends with the term, because
+a recovery can reuse offsets.
+
+**The leader returns only an offset.** The node that has the request then reads that record as any page, within the same memory budgets. If it is gone, a second lookup
+tells a replacement from a removal. The key is compared, so a collision of hashes, about one in a million for an index of six million keys, is an error and never a wrong value.
+
+**At the memory limit,** indexed keys stay exact and the others are refused. A scan per lookup would turn one query into gigabytes of reads.
+
+**Partitions.** Only one partition is linearizable. Without `partition`, the first candidate with a record wins, which needs one lookup in the usual case. Comparing
+timestamps would need all candidates to be available, and clients set timestamps.
+
+**Diagnosis, not a benchmark:** one node, one run, on a machine with twice as many busy threads as cores. The group had 2.08 million distinct keys with 1 KB of telemetry each.
+
+| | |
+|---|---|
+| First lookup | 11 s, with 11.5 s of CPU |
+| 700 random keys, all from segments | p50 5.7 ms, p99 11 ms |
+| The same beside 10,000 appends/s to the group | p50 5.8 ms, p99 17 ms |
+| CPU for 60,000 appends | 5.6 and 6.4 s without the index, 5.0 and 5.2 s with it: its cost is below the noise |
+
+So the goal of 10 ms at p99 is not shown.
