@@ -1,0 +1,103 @@
+# Transactions
+
+## The problem
+
+Every exactly-once pipeline failed at its first request. Kafka's design does not carry over as it is:
+
+- A leader may have gaps, so it cannot rebuild open transactions by scanning its log.
+- History moves as whole blocks through catch-up, compaction, backups and recoveries. An index file beside each segment would need a rule in all four.
+- Kafka's protocol has known races. Jepsen's report on Bufstream shows a delayed EndTxn ending the next transaction, and KIP-890 describes
+  a delayed Produce that leaves one open for ever.
+
+## The coordinator
+
+| Option | Verdict |
+|---|---|
+| Goroutines and a mutex in the Kafka front end, like the coordinator of consumer groups | It shares code with that one, but the simulator does not run the front ends |
+| **A component on the node's loop** | Chosen. The simulator runs it, and its calls share frames with replication |
+
+Its memory is ahead of its log. A request changes the state at once, all changes of one batch of tasks share a write, and the answer waits for that commit.
+A failed write is repeated from memory, so only a new term loads the log.
+
+Kafka's five steps are: list the partition, write the records, store the outcome, write the markers, store the completion. A request for the next transaction
+is refused until the last has ended, and is repeated after a backoff. Here the completion is part of the next record, the markers run beside the next transaction's first commit,
+and a request waits instead of being refused. That leaves three sequential commits.
+
+The prediction was therefore 3.0 times the latency of an append. In virtual time, on 3 nodes with slow disks, it is 3.7 (version 1) and 3.8 (version 2):
+all groups of a node share one WAL, so the marker's write delays the coordinator's.
+
+Not built, because the goal was met and each weakens the rule that a group opens only what its coordinator has stored:
+
+| Idea | Expected gain | Cost |
+|---|---|---|
+| Keep a transaction's partitions only in memory | One commit | A coordinator's failure would abort transactions. Flink commits one long after its flush, and would lose records |
+| Let the outcome's record also list the same partitions for the next transaction | One commit, and half of the coordinator's records | A new coordinator cannot tell an idle producer from one whose timeout runs |
+| Write the first batch beside the coordinator's commit, and acknowledge after both | One commit, in version 2 | A failed commit leaves records that only the periodic check aborts |
+
+## Late messages
+
+In protocol version 1, consecutive transactions have the same epoch. The coordinator therefore numbers them, and a group logs that serial number when it opens one.
+
+| Late message | Rule | Planted bug |
+|---|---|---|
+| Marker | It ends only its own serial number | `end-next-transaction-with-delayed-marker` |
+| The coordinator's consent to open | A leader remembers the markers that pass while it waits | `open-transaction-after-its-marker` |
+| Consent of a deposed coordinator | Each answer follows a commit or a confirmation of the term | `answer-without-confirming-coordinator` |
+| EndTxn, version 2 | Each transaction has its own epoch | `reuse-epoch-in-version-2` |
+| EndTxn, version 1 | A client repeats a request only on a new connection, so one from an older connection is dropped | `end-next-transaction-with-delayed-request` |
+
+The last rule goes beyond Kafka. Without it, the first seed with transactions failed.
+
+Markers change no producer's state. A producer without an open transaction must ask its coordinator, which fences it, and that check precedes every rule for retries.
+Eviction and the producer files therefore needed no change.
+
+Random seeds caught 8 of the first 9 planted bugs that were tried on them, but not markers that are sent before their outcome has committed.
+The narrow races have directed tests, and all 16 are caught. Neither those nor 1,900 seeds, about 500 of them with transactions, found a bug in the shipped code; rereading found the three under
+[restores and recoveries](#restores-and-recoveries).
+
+## The index of aborted transactions
+
+| Option | Verdict |
+|---|---|
+| All of it in the checkpoint | Unbounded: a million aborts add megabytes to every base |
+| Files, like evicted producers | Those are looked up by key, not by range. A second kind of file needs its own transfer, backup and repair |
+| None: scan ahead to each marker | A marker can be an hour of appends away, or in a gap |
+| **Pages inside later markers** | Chosen. A page follows the records that it describes, so whatever moves or deletes those does the right thing for it |
+
+At 256 entries, a level moves to a page, and one entry of the next level stands for it. With a million aborts the state stays below 768 entries.
+A tailing reader needs no page. A replay reads one for each level, without a cache.
+
+The node removes aborted batches itself, instead of sending Kafka's list. With the list, a client depends on the abort marker to stop skipping,
+so the index and compaction would have to agree on when a marker may go. HTTP needs the filter anyway, and aborted bytes do not cross the network.
+Skipping 400 MB of aborted records took librdkafka's consumer 1 to 3 s.
+
+An entry is dropped at the purge point, not at the compaction point: only then has every member removed the records.
+
+## Restores and recoveries
+
+- An incremental backup keeps old chunks, whose aborted records the source may since have removed and dropped from its index. Such a group is copied again.
+- A topic restored into its own cluster asked the living coordinator, which would have committed the half of a transaction that the backup held. A restore now erases the transactional IDs.
+- A recovery can hold batches whose entries it never applied. It rebuilds the transactions from them, for which each marker names its first offset.
+  The same field replaces a page that the recovery has given up.
+
+A consistent cut across groups was not built. It needs either a pause of all commits during the snapshots, or a restore that rewrites outcomes. The backup names the IDs that it may split instead.
+
+## Diagnosis beside Kafka
+
+These are single runs on a shared machine, not benchmarks: 3 nodes and the clients on 12 cores, one disk, Java 4.4.0 producers in closed loops, and one record of 100 bytes
+for each transaction. Kafka 4.4.0 had `min.insync.replicas=2`, a heap of 1 GiB for each broker, and 28 s of warm-up.
+
+| System | 1 producer, per second | Commit p99 | 200 producers, per second | Commit p99 |
+|---|---|---|---|---|
+| pacelog | 277 | 2.7 ms | 9,703 | 13.9 ms |
+| Kafka without fsync | 20 | 4.8 ms | 3,104 | 12.7 ms |
+| Kafka with `log.flush.interval.messages=1` | 18 | 7.1 ms | 547 | 29.1 ms |
+
+Kafka's 50 ms for one producer is nearly the same with and without fsync, so it is probably its backoffs, which a producer that pauses between transactions does not pay.
+With franz-go, Kafka's figures for 200 producers were far lower and many producers stalled for 5 s, so that comparison was discarded.
+
+At 200 producers a node used 0.9 cores, and no function of the coordinator stood out. A transaction took about four times as long as a plain append, so the commits in sequence are the limit.
+
+A plain append gains only tests of one attribute bit. Alternating runs of 200 producers gave 50,700, 40,800 and 44,200 appends/s before, and 41,100, 46,300 and 41,700 after; that noise would hide a change of 10%.
+
+Flink 2.2.1 with its Kafka connector 5.0.0 wrote each of 10,000 records once across three task failures, with both of its strategies for naming transactions.
