@@ -199,7 +199,7 @@ func (s metricSink) addDisk(report *node.Report) {
 	s.addGauge("wal_bytes", "WAL bytes that a restart would replay.", float64(report.WALBytes))
 	s.addGauge("wal_retained_bytes", "Older WAL files that are kept for a deferred flush.", float64(report.DeferredFlush.RetainedBytes))
 	s.addGauge("deferred_flush_bytes", "Batches that are read from those files.", float64(report.DeferredFlush.ReferencedBytes))
-	s.addCounter("wal_stalls_total", "Control intervals in which a slow WAL write reduced background I/O.", report.Disk.StallCount)
+	s.addCounter("wal_stalls_total", "Times that a stall of the WAL set a limit on background writes.", report.Disk.StallCount)
 	addUsage := func(class string, usage vfs.Usage) {
 		s.addCounter("disk_read_bytes_total", "Bytes read from disk, by class of work.", usage.ReadBytes, "class", class)
 		s.addCounter("disk_written_bytes_total", "Bytes written to disk, by class of work.", usage.WrittenBytes, "class", class)

@@ -1,0 +1,81 @@
+# One scheduler of device time
+
+## Problem
+
+The [rate search](io-scheduler.md) inferred a byte rate from the duration of WAL writes, so it yielded to every delay, whatever its origin. Four more
+controllers corrected that: a stall detector, an ambient probe, a WAL spacing and a duty cycle. [The diagnosis](catch-up-diagnosis.md) found receivers idle for a
+fifth of the time, sources that spent a fifth on syncs, and a ramp of two seconds on fast disks. Commit bfe50b52 is the last with that design.
+
+## Design
+
+| Part | Rule |
+|---|---|
+| Model (`model.go`, `fit.go`) | Each completed operation is a sample: the work that completed while it was outstanding, and the time. Every 16 to 64 samples, a least-squares fit of relative errors gives the costs |
+| Window (`window.go`) | Jobs fill the predicted time until the next WAL write, plus 4 ms. Recent throughput bounds their bytes, in case the model is out of date |
+| WAL period (`wal.go`) | Ten times a sync, within a share of the latency target. It applies only while jobs run, so it adds nothing on an idle disk |
+| Latency share (`latency_share.go`) | From 15 to 85% of the target, by the late commits. It trades syncs for latency, and cannot idle the disk |
+| Weights (`class.go`) | Fair queueing of device time. A deferrable class reaches the flush's weight at half of its bound |
+| Throttle (`throttle.go`) | The bytes between two stalls that end a multiple of 100 ms apart are the limit |
+| Compaction (`node/compactor/debt.go`) | A receiver postpones its followers' passes. Their debt later has a follower's bound, so a new leader refuses no appends for it |
+
+The feedback loops fell from four on the disk to two, the latency share and the throttle's probe. The code is not shorter.
+
+## Method
+
+`go test -v ./internal/storage/iosched` runs one scheduler on models of a disk, and `test/catchupmodel` three production nodes; `-trace` prints their disk work. Both use virtual time.
+Cells are seconds until in step / worst 5 s p99 in ms, from one seed.
+
+## Old and new
+
+Old is 3053eddc. **New is c200b030, which also has a cheaper WAL bypass, shared syncs, a new deferral rule and reads without overlap.** The next section separates some of that.
+
+| Row | Old | New |
+|---|---|---|
+| `queue-quarter-load` | 19.6/21 | 11.7/47 |
+| `queue-compacting` | 32.7/39 | 24.5/44 |
+| `queue-slow-random` | 19.8/50 | 16.7/44 |
+| `queue-slow-compressible` | 8.6/37 | 7.0/40 |
+| `queue-random` | 8.0/18 | 6.9/22 |
+| `queue-peak` | 9.7/24 | 4.1/34 |
+| `random`, throttled like the next five | 6.8/14 | 6.4/16 |
+| `peak` | 7.9/20 | 7.5/22 |
+| `slow-random` | 12.3/26 | 10.5/32 |
+| `compacting` | 22.0/29 | 18.3/33 |
+| `operation-limit` | 6.7/16 | 6.6/23 |
+| `disk-pauses` | 6.9/26 | 6.4/30 |
+| `long-disk-pauses` | 8.3/80 | 7.5/81 |
+| `shared-disk` | 12.0/65 | 8.4/**82** |
+| `ssd` | 2.5/3 | 1.0/4 |
+
+The new scheduler spends the latency budget that the old one left unused.
+
+## Steps
+
+| Change | Row | Before | After |
+|---|---|---|---|
+| The first version, with nothing else changed | `ssd`; `queue-quarter-load`; `queue-compacting` | 2.5/3; 19.6/21; 32.7/39 | 0.9/4; 18.4/31; **39.7/73** |
+| Least squares instead of gradient steps | `queue-compacting` | 35.6/50 | 34.2/44 |
+| A latency share instead of a fixed 62% less the ambient delay | `queue-slow-random` | 41.8/36 | 17.4/45 |
+| The receiver postpones compaction, with new weights | `queue-compacting` | 32.8/46 | 25.9/46 |
+| A term for time outside the device | `queue-quarter-load-busy-host`; `queue-replay-starved-host` | 17.6/49; 60/173 | 17.7/48; 53/715, and 29 to 53 s in nearby variants |
+| No window during a WAL write, and no sample from a job that overtakes one | 32 MiB/s with separate syncs, MiB/s / p99 | 16.1/16 with the first part alone | 19.7/26 |
+
+## What failed
+
+- **Gradient steps on the logarithms of the costs.** They predicted common operations well, but after a disk had slowed 100 times they kept 2 GB/s for 10 s, because the sync's cost absorbed the error.
+- **A rate from any two stalls.** Random pauses then lowered the limit step by step, to 0.3 MiB/s on a disk with 55 to spare. Agreement of two measurements was not enough either:
+  steady live traffic agrees with itself. A throttle's stalls also end with its slices, and must outnumber those that do not.
+- **Virtual time at a fixed price.** One step of a compaction at weight 0.5 kept the class waiting for 18 s after it had become urgent. A change of weight now reprices what a class has used in advance.
+- **Urgency that ended with the pass's commit.** The step that deletes the replaced file then starved, and an erasure missed its deadline.
+- **Crediting only older operations to a sample.** It gave the best bandwidth on a starved host (about 100 of 105 MB/s), but 15 of 21 MB/s where jobs are split.
+- **Trusting a slower fit less the longer the time outside the device.** A wrong model then looks like such time, and stays wrong.
+- **An unbounded term for that time** halved the starved host's catch-up (26 s), but took the sync's cost on clean disks.
+
+## Costs that remain
+
+- **An unknown throttle stalls the WAL three to five times,** for up to 100 ms each. A start at 2 GB/s cannot avoid the first. A limit that halves has a p99.9 of 67 ms over 17 s, where the old design kept 50.
+- **A disk that pauses for 45% of the time** gives 45 MiB/s at a p99 of 68 ms, against 14 at 47 before and 42 without backfill.
+- **A slow throttle on a starved host** is not recognized, and triples a p99 that already misses the target.
+- **With 10 ms of scheduling delay per operation,** the measured bandwidth varies between 40 and 120 MB/s for a true 105. That can start a deferral, whose small serial reads then limit the catch-up and replays to a few MB/s.
+- A job counts as one request, so reads of references lower the measured bandwidth.
+- A burst gets 72% of the disk.
