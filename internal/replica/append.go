@@ -116,6 +116,10 @@ type waiter struct {
 // complete p. It requires CanPropose.
 func (r *Replica) Deduplicate(p *Proposal) (result Deduplication) {
 	if p.Named == nil && p.Batch.GetProducerID() >= 0 {
+		// Such a batch would be visible whatever the outcome of its producer's transaction.
+		if !p.Batch.IsTransactional() && r.FindProposedTransaction(p.Batch.GetProducerID()) != nil {
+			return classifyUnproposed(Outcome{Err: ErrTransactionState}, false)
+		}
 		result.fingerprint = SelectFingerprint(p.Fingerprint, r.proposedClusterVersion)
 	}
 	result.incoming = newProducerSequence(p.Batch, result.fingerprint, p.Named, p.Owner)
