@@ -32,6 +32,7 @@ type WAL interface {
 	GetLocator() walwriter.Locator
 	GetOpenBytes() int
 	GetOpenSequence() uint64
+	GetBacklogScale() float64
 	GetRate() float64
 	GetSteadyRate() float64
 	GetSyncedSequence() uint64

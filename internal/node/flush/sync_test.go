@@ -43,3 +43,5 @@ func TestBaseSavedDuringASyncKeepsItsPin(t *testing.T) {
 	g.ActivateSyncBase()
 	require.Equal(t, expected, g.Pin)
 }
+
+func (*fakeWAL) GetBacklogScale() float64 { return 1 }

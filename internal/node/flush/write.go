@@ -127,7 +127,7 @@ func (q *Flusher) TickFlush(g *group.Group) {
 // the WAL's rate. It rises sooner and more smoothly than the WAL's size, which falls only with the last sync.
 func (q *Flusher) GetFlushPressure() float64 {
 	limit := min(max(q.WAL.GetRate()*flushQueueSeconds, float64(q.Limits.WALTargetBytes/2)),
-		float64(q.Limits.WALLimitBytes/2))
+		float64(q.Limits.WALLimitBytes/2)*q.WAL.GetBacklogScale())
 	return min(1, float64(q.queuedBytes)/limit)
 }
 

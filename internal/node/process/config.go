@@ -72,7 +72,7 @@ type Limits struct {
 	// stuck: the node refuses appends and stops acknowledging.
 	WALTargetBytes int64
 	WALLimitBytes  int64
-	// MaxWALTargetBytes replaces WALTargetBytes as far as the WAL takes more in a second. Its limit rises by as much.
+	// MaxWALTargetBytes replaces WALTargetBytes as far as the WAL takes more in a second. WALLimitBytes rises in proportion.
 	MaxWALTargetBytes int64
 	// UnsyncedBytes is the target for the committed batches that stay in memory until a segment sync. The flush is
 	// stuck when they exceed it by as much as WALLimitBytes exceeds WALTargetBytes.

@@ -27,12 +27,26 @@ func (w *Writer) GetTargetBytes() int64 {
 	case w.GetTickCount() > uint64(walTargetSeconds*time.Second/process.TickInterval): // until then the rate is unknown
 		target = min(max(int64(w.getPositionRate())*walTargetSeconds, target/4), target)
 	}
-	// Every replica syncs its segments once per target. More often than once a second, that would limit a fast node.
-	target = max(target, min(int64(w.GetSteadyRate()), w.Limits.MaxWALTargetBytes))
+	target = max(target, w.getSecondBytes())
 	if w.isDiskFull {
 		return min(target, fullDiskFileCount*w.Limits.WALGeometry.FileBytes) + 2*w.baseBytes
 	}
 	return target + 4*(w.baseBytes+w.stalledBytes)
+}
+
+// getSecondBytes returns a second of writes, as far as memory allows. Every replica syncs its segments once per target,
+// and more often than that would limit a fast node.
+func (w *Writer) getSecondBytes() int64 {
+	return min(int64(w.getPositionRate()), w.Limits.MaxWALTargetBytes)
+}
+
+// GetBacklogScale returns by how much a fast node may exceed the Limits of its backlog, which would otherwise be shorter
+// than the time that a flush takes. A deferred flush has a slow disk.
+func (w *Writer) GetBacklogScale() float64 {
+	if w.IsRetaining() || w.isDiskFull {
+		return 1
+	}
+	return max(1, float64(w.peakSecondBytes)/float64(w.Limits.WALTargetBytes))
 }
 
 // GetPressure returns how close a lagging flush is to stopping appends, from 0 to 1.
@@ -43,7 +57,7 @@ func (w *Writer) GetPressure() float64 {
 	if w.IsRetaining() {
 		room -= w.Limits.WALTargetBytes / 2 // the larger target must not raise the limit
 	}
-	return min(1, max(0, float64(excess)/float64(room), memoryPressure))
+	return min(1, max(0, float64(excess)/float64(room)/w.GetBacklogScale(), memoryPressure))
 }
 
 // CanSaveEntries reports whether the WAL has room for more data.
@@ -69,6 +83,7 @@ func (w *Writer) IsNodeStateDue() bool {
 func (w *Writer) UpdateLimits(oldestPin Pin, unsyncedBytes int64, isDiskFull bool) {
 	w.oldestPin, w.unsyncedBytes, w.isDiskFull = oldestPin, unsyncedBytes, isDiskFull
 	w.allowedBytes = max(w.GetTargetBytes(), min(w.allowedBytes, w.GetLiveBytes()))
+	w.peakSecondBytes = max(w.getSecondBytes(), min(w.peakSecondBytes, w.GetLiveBytes()))
 	// On a full disk the WAL cannot grow, and needs room left for the records that release its files.
 	isOutOfFiles := isDiskFull && w.freeBytes-int64(w.GetQueuedBytes()) < 2*w.Limits.WALGeometry.FileBytes
 	w.isFull = w.GetPressure() >= 1 || isOutOfFiles

@@ -68,3 +68,17 @@ func TestTargetHoldsASecondOfWritesAsFarAsMemoryAllows(t *testing.T) {
 		require.InDelta(t, test.expectedBytes, w.GetTargetBytes(), 1, "%+v", test)
 	}
 }
+
+func TestLagOfAFastFlushIsNoBacklogEvenAfterItsRateFalls(t *testing.T) {
+	t.Parallel()
+	const rate = 200 << 20
+	var w Writer
+	w.Init(&process.Context{Limits: process.NewLimits(4 << 30)}, Dependencies{CatchUp: pendingCatchUp{}})
+	w.byteRate.PerSecond = rate
+	w.UpdateLimits(Pin{}, 0, false)
+	w.position = rate * 13 / 10
+	for _, w.byteRate.PerSecond = range []float64{rate, 0} {
+		w.UpdateLimits(Pin{}, 0, false)
+		require.InDelta(t, 0.2, w.GetPressure(), 0.01)
+	}
+}

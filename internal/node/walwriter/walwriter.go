@@ -50,10 +50,12 @@ type Writer struct {
 	byteRate       load.RateMeter
 	recentRate     load.RateMeter // follows a new load within a tick, whereas byteRate needs up to two seconds
 	// allowedBytes is the size from which the log is a backlog. It follows a falling target only as the log shrinks.
-	allowedBytes  int64
-	unsyncedBytes int64 // of the batches in memory, as of the last tick
-	isFull        bool  // as of the last tick
-	isDiskFull    bool  // as of the last tick
+	allowedBytes int64
+	// peakSecondBytes follows getSecondBytes in the same way, or throttled appends would raise the backlog further.
+	peakSecondBytes int64
+	unsyncedBytes   int64 // of the batches in memory, as of the last tick
+	isFull          bool  // as of the last tick
+	isDiskFull      bool  // as of the last tick
 }
 
 // Init must precede any other call.
