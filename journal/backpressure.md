@@ -63,3 +63,35 @@ rate's self-weighted mean took for capacity. In virtual time on disks of 3 MiB/s
 Three nodes on one core, with 2,400 producers, never recovered: each accepted 2,000 connections/s from a full listen queue, and answered ApiVersions to clients that had given up.
 Those connections are now reset when accepted. Bounding the readers per cycle to 64 a core, so that peers' frames pass them, moved the wait into the sockets:
 open connections rose from 4,000 to 17,000, and commits were no faster. That run was disturbed by the host, and the change was dropped.
+
+## Benchmark
+
+3c06bf10 against 7974f601, which also has shards and the scheduler of device time; alternately, three runs each, on an otherwise idle 32-core EPYC. The four workloads ran at
+once on separate cores. The two starved ones have three nodes, 140 groups and 2,400 producers, which send 3,000 appends/s except from 8 to 23 s.
+
+| Workload | Measure | 3c06bf10 | 7974f601 |
+|---|---|---|---|
+| Two cores for all nodes, 32,000/s | Drained at | Over 65 s; about 63 and 63 s | 34, 33 and 34 s |
+| One core for all nodes, 12,000/s | Drained at | Over 65 s; 28 and 50 s | 41, 37 and 42 s |
+| | Leader changes | 31, 0, 46 | 0 |
+| The burst, until 70 s | Appends acknowledged, of 488,418 | 362,458 to 381,525 | 413,043 to 420,681 |
+| | CPU per append | 865 to 933 µs | 411 to 427 µs |
+| 667 producers, 666 groups, four nodes | Worst p99 | 46.5 to 49.2 s | 46.0 to 46.3 s |
+| | Longest gap of a group's acknowledgements | 27 to 29 s | 16 to 21 s |
+
+One run on two cores changed 12 leaders. The best run on one core was the old build's.
+
+## The drain still misses its goal
+
+An ideal queue ends the burst at 43 s, so the goal is 60 s. In virtual time the nodes commit 9,300 appends/s, which meets it, at a quiet p99 of 99 ms. On ext4 they do not:
+
+| Change, one run each | Drained at | WAL while nothing is flushed | Commit latency |
+|---|---|---|---|
+| The scheduler of device time | Over 86 s | | 55 to 300 ms |
+| A deferred flush keeps 230 MiB of WAL instead of 77, among other commits | 84 s | 9.5 MB/s in 17 writes/s | 55 to 480 ms |
+| No allowance for host delays while the WAL has a queue | 86 s | 7.7 MB/s in 21 writes/s | 44 to 120 ms |
+
+- The disk has 12.6 MB/s, so each WAL write costs 14 to 18 ms beyond its bytes, where a sync takes 4. The probable cause is the file system's journal, because retained WAL files are not recycled.
+  At that cost the goal needs writes of about 1 MB, and so a commit latency of 200 ms: it excludes a quiet p99 of 100 ms.
+- While the flush writes 0.5 to 1.3 MB/s in small pieces, the WAL falls to 5 to 7 MB/s.
+- Leaders that share disks still get unequal rates, 1,000 against 3,000 appends/s, so one of them drains last.
