@@ -44,7 +44,7 @@ func TestPacingUsesSpareBandwidthWithinTheLatencyTarget(t *testing.T) {
 		{"throttle", newThrottledDevice(throttle), live, BackfillWrite, 78, 12 * time.Millisecond, 40 * time.Millisecond},
 		{"slow throttle", newThrottledDevice(getConstant(20 * mebibyte)), getConstant(3 * mebibyte), BackfillWrite, 15, 20 * time.Millisecond, 40 * time.Millisecond},
 		{"throttle with tripling traffic", newThrottledDevice(throttle), getStep(15*mebibyte, 45*mebibyte, duration/2), BackfillWrite, 62, 12 * time.Millisecond, 40 * time.Millisecond},
-		{"throttle that halves", newThrottledDevice(getStep(100*mebibyte, 50*mebibyte, duration/2)), live, BackfillWrite, 52, 20 * time.Millisecond, throttleSlice},
+		{"throttle that halves", newThrottledDevice(getStep(100*mebibyte, 50*mebibyte, duration/2)), live, BackfillWrite, 52, 35 * time.Millisecond, throttleSlice},
 		{"throttle on operations", newOperationThrottledDevice(1000), live, BackfillWrite, 100, 25 * time.Millisecond, 50 * time.Millisecond},
 		{"throttle with noise", addNoise(newThrottledDevice(throttle), 20*time.Millisecond, 300*time.Millisecond), live, BackfillWrite, 70, 35 * time.Millisecond, 45 * time.Millisecond},
 	}

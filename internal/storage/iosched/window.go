@@ -34,6 +34,8 @@ func (s *Scheduler) getRoomTime(now time.Duration, class Class) time.Duration {
 	window := s.getOverrunTime() + scaleDuration(s.wal.ambientDelay, ambientShare)
 	if !s.wal.isWriting {
 		window += max(s.getNextWALTime()-now, 0)
+	} else if now-s.wal.startTime > s.wal.meanTime+s.getOverrunTime()+stallFactor*s.wal.ambientDelay {
+		window = 0 // a write that also creates files has several more syncs
 	}
 	// The WAL's bytes are the input of a class under pressure, so it must keep up with them.
 	if pressure := s.queues[class].pressure; class == Flush || s.load.IsSaturated() {

@@ -131,14 +131,16 @@ func (r *ring) createFiles(fileNumbers []int, usage *vfs.Usage) error {
 			return err
 		}
 	}
-	// On a journaling file system, the first sync commits all files.
-	usage.SyncCount += int64(len(fileNumbers)) + 1
-	for _, fileNumber := range fileNumbers {
-		if err := r.files[fileNumber].Sync(); err != nil {
-			return err
-		}
+	// An append waits for this, so the syncs share one flush. No manifest names the files until all have succeeded.
+	usage.SyncCount++
+	errs := make([]error, len(fileNumbers)+1)
+	var syncs []func()
+	for index, fileNumber := range fileNumbers {
+		file := r.files[fileNumber]
+		syncs = append(syncs, func() { errs[index] = file.Sync() })
 	}
-	return r.fs.SyncDirectory(r.directory)
+	r.fs.RunSyncs(append(syncs, func() { errs[len(fileNumbers)] = r.fs.SyncDirectory(r.directory) }))
+	return errors.Join(errs...)
 }
 
 // removeFiles undoes createFiles.
