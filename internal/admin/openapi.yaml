@@ -538,6 +538,8 @@ components:
           type: integer
         disk_total_bytes:
           type: integer
+        external_kafka_address:
+          type: string
         http_address:
           type: string
         id:
@@ -1411,6 +1413,12 @@ components:
         reused_bytes:
           type: integer
         slow_append_count:
+          type: integer
+        transaction_abort_count:
+          type: integer
+        transaction_commit_count:
+          type: integer
+        transaction_timeout_count:
           type: integer
       type: object
     node.DeletionSettings:
