@@ -90,7 +90,7 @@ func (s *Service) getCatalog() (*controller.Catalog, error) {
 		_, _ = node.GetConfirmedCatalog(ctx, s.node) // without a confirmation, the local catalog serves
 	}
 	catalog := s.node.GetCatalog()
-	if len(catalog.Nodes) == 0 || !s.node.IsCatalogCurrent() {
+	if len(catalog.Nodes) == 0 || !s.node.GetCatalogStatus().IsCurrent {
 		return nil, newError(api.CodeUnavailable, "node %d has not loaded the cluster's metadata yet; if this lasts, ask a node that has kept its data", s.node.GetID())
 	}
 	return catalog, nil

@@ -16,7 +16,7 @@ const catalogCheckTimeout = 3 * time.Second
 // findConfirmedTopic returns nil without an error if the topic is absent from a catalog that the metadata leader has
 // confirmed, and no group of a deleted one can acknowledge an append.
 func (s *Server) findConfirmedTopic(name string) (*controller.Topic, *apiError) {
-	if !s.node.IsCatalogCurrent() {
+	if !s.node.GetCatalogStatus().IsCurrent {
 		return nil, newError(errUnavailable, "this node has not loaded the current topics yet")
 	}
 	catalog, err := node.GetConfirmedCatalog(context.Background(), s.node)

@@ -18,7 +18,7 @@ func (s *Server) confirmAccessRules(ctx context.Context) bool {
 	isUrgent := s.node.GetGroupView(ids.MetadataGroup).Leader == ids.NoNode // an urgent check without topics ends at once
 	result, err := node.Await(ctx, func(done func(node.TopicConfirmation)) { s.node.ConfirmTopics(nil, isUrgent, done) })
 	return result.IsCatalogConfirmed ||
-		err == nil && !result.IsCatalogBehind && !s.node.MayHaveMissedChanges() && !node.HasSilentNode(s.node)
+		err == nil && !result.IsCatalogBehind && !s.node.GetCatalogStatus().MayHaveMissedChanges && !node.HasSilentNode(s.node)
 }
 
 // checkRight returns nil if isAllowed holds in the local catalog, at once or after confirmAccessRules.

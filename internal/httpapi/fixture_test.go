@@ -93,10 +93,13 @@ func (n fakeNode) GetID() ids.Node                { return n.id }
 func (fakeNode) IsNodeStateUnknown(ids.Node) bool { return false }
 
 func (n fakeNode) IsNodeSilent(ids.Node) bool { return n.arePeersSilent.Load() }
-func (n fakeNode) AreUsersCurrent() bool      { return n.IsCatalogCurrent() && !n.areUsersOld.Load() }
-func (n fakeNode) MayHaveMissedChanges() bool { return n.mayHaveMissedChanges.Load() }
+func (n fakeNode) GetCatalogStatus() node.CatalogStatus {
+	isCurrent := !n.isCatalogOld.Load()
+	return node.CatalogStatus{
+		IsCurrent: isCurrent, AreUsersCurrent: isCurrent && !n.areUsersOld.Load(), MayHaveMissedChanges: n.mayHaveMissedChanges.Load(),
+	}
+}
 func (fakeNode) GetCatalogGeneration() uint64 { return 0 }
-func (n fakeNode) IsCatalogCurrent() bool     { return !n.isCatalogOld.Load() }
 func (n fakeNode) IsMetadataDown() bool       { return n.isMetadataDown.Load() }
 func (fakeNode) IsNodeAlive(ids.Node) bool    { return true }
 

@@ -142,7 +142,7 @@ func (s *Server) mayUseCachedBound(previous, current partition) bool {
 	hasLeader := func(p partition) bool {
 		return p.topic != nil && s.node.GetGroupView(p.getGroup()).Leader != ids.NoNode
 	}
-	return !s.node.MayHaveMissedChanges() || hasLeader(current) && !hasLeader(previous)
+	return !s.node.GetCatalogStatus().MayHaveMissedChanges || hasLeader(current) && !hasLeader(previous)
 }
 
 // findPreviousAttempt returns the answer to an append that a previous partition of its keys holds, or nil if

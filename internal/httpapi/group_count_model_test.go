@@ -100,11 +100,10 @@ type modelSender struct {
 
 func (*modelSender) GetID() ids.Node                   { return 1 }
 func (s *modelSender) GetCatalogGeneration() uint64    { return s.catalog.generation }
-func (*modelSender) IsCatalogCurrent() bool            { return true }
 func (s *modelSender) GetCatalog() *controller.Catalog { return s.model.placements }
 
-func (s *modelSender) MayHaveMissedChanges() bool {
-	return s.catalog.generation < s.model.getCatalog().generation
+func (s *modelSender) GetCatalogStatus() node.CatalogStatus {
+	return node.CatalogStatus{IsCurrent: true, MayHaveMissedChanges: s.catalog.generation < s.model.getCatalog().generation}
 }
 
 func (s *modelSender) GetGroupView(id ids.Group) node.GroupView {

@@ -129,7 +129,7 @@ func (s *Server) authenticateRequest(r *http.Request) (*auth.Principal, *apiErro
 	if !hasPassword && !hasToken && !hasCertificate {
 		return nil, newError(errUnauthenticated, "%s", loginAdvice)
 	}
-	if !s.node.AreUsersCurrent() && (needsUsers || !s.isAllowedWithOldCatalog(r)) {
+	if !s.node.GetCatalogStatus().AreUsersCurrent && (needsUsers || !s.isAllowedWithOldCatalog(r)) {
 		return nil, newError(errUnavailable, "this node admits no login until a metadata leader has confirmed its users and revocations; "+
 			"with the admin certificate, run pacelog cluster status or, for a new cluster, pacelog cluster init")
 	}

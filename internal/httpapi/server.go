@@ -37,8 +37,7 @@ type Node interface {
 	node.OutageView
 	GetID() ids.Node
 	GetCatalogGeneration() uint64
-	AreUsersCurrent() bool
-	MayHaveMissedChanges() bool
+	GetCatalogStatus() node.CatalogStatus
 	IsMetadataDown() bool
 	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))
 	GetGroupConfig(topic *controller.Topic, group ids.Group) *controller.TopicConfig

@@ -27,7 +27,7 @@ var (
 // have added the user or the right, so the client must ask another node. A connection with acks=0 is exempt: a reset would
 // discard its input uncounted.
 func (c *connection) resetIfDenialMayBeOutdated() {
-	if !c.socket.expectsNoResponse.Load() && c.server.node.MayHaveMissedChanges() {
+	if !c.socket.expectsNoResponse.Load() && c.server.node.GetCatalogStatus().MayHaveMissedChanges {
 		c.abortWithReset(closeIsolated)
 	}
 }
@@ -36,7 +36,7 @@ func (c *connection) resetIfDenialMayBeOutdated() {
 // without any right is also reset, because the permitted requests of another would fail with each reset.
 func (c *connection) denyRequest(denial error) error {
 	c.auditDenial(denial)
-	if !c.server.node.MayHaveMissedChanges() {
+	if !c.server.node.GetCatalogStatus().MayHaveMissedChanges {
 		return denial
 	}
 	if !c.principal.IsAllowedAny(auth.Produce) && !c.principal.IsAllowedAny(auth.Consume) {
@@ -115,7 +115,7 @@ func (s *Server) getTopic(name string) (*controller.Topic, error) {
 		return topic, nil
 	}
 	// The catalog is read again because it may have become current since the first lookup.
-	if !s.node.IsCatalogCurrent() || s.node.GetCatalog().Topics[name] != nil || s.node.GetCatalog().CheckNameIsFree(name) != nil {
+	if !s.node.GetCatalogStatus().IsCurrent || s.node.GetCatalog().Topics[name] != nil || s.node.GetCatalog().CheckNameIsFree(name) != nil {
 		return nil, errCatalogLoading
 	}
 	return nil, errUnknownTopic

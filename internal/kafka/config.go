@@ -31,9 +31,7 @@ type Node interface {
 	coordinator.Node
 	GetCluster() ids.Cluster
 	GetCommandVersion() controller.Version
-	IsCatalogCurrent() bool
-	AreUsersCurrent() bool
-	MayHaveMissedChanges() bool
+	GetCatalogStatus() node.CatalogStatus
 	GetGroupConfig(topic *controller.Topic, group ids.Group) *controller.TopicConfig
 	IsNodeAlive(id ids.Node) bool
 	IsNodeSilent(id ids.Node) bool

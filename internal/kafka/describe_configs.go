@@ -50,7 +50,7 @@ func (c *call) handleDescribeConfigs(request *kmsg.DescribeConfigsRequest) *kmsg
 			_, err = confirmCatalog()
 			// Connect and Streams describe their existing topics, which must work while the metadata group is down.
 			if _, findErr := c.server.getTopic(resource.ResourceName); findErr == nil &&
-				c.principal.IsAllowed(auth.DescribeConfigs, resource.ResourceName) && !c.server.hasMetadataLeader() && c.server.node.IsCatalogCurrent() {
+				c.principal.IsAllowed(auth.DescribeConfigs, resource.ResourceName) && !c.server.hasMetadataLeader() && c.server.node.GetCatalogStatus().IsCurrent {
 				err = nil
 			}
 		}

@@ -97,8 +97,6 @@ func (n *fakeNode) holdAppends() <-chan *node.AppendRequest {
 func (n *fakeNode) GetID() ids.Node                 { return 1 }
 func (n *fakeNode) GetCluster() ids.Cluster         { return 7 }
 func (n *fakeNode) GetCatalog() *controller.Catalog { return n.catalog.Load() }
-func (n *fakeNode) AreUsersCurrent() bool           { return n.IsCatalogCurrent() }
-func (n *fakeNode) IsCatalogCurrent() bool          { return !n.isCatalogLoading.Load() }
 func (n *fakeNode) IsNodeAlive(id ids.Node) bool    { return id != ids.Node(n.deadNode.Load()) }
 func (n *fakeNode) IsIsolated() bool                { return n.isIsolated.Load() }
 
@@ -149,7 +147,10 @@ func (n *fakeNode) DeleteRecords(_ ids.Group, _ int64, _ time.Duration, done fun
 	done(node.ErrOffsetOutOfRange)
 }
 
-func (n *fakeNode) MayHaveMissedChanges() bool { return n.mayHaveMissedChanges.Load() }
+func (n *fakeNode) GetCatalogStatus() node.CatalogStatus {
+	isCurrent := !n.isCatalogLoading.Load()
+	return node.CatalogStatus{IsCurrent: isCurrent, AreUsersCurrent: isCurrent, MayHaveMissedChanges: n.mayHaveMissedChanges.Load()}
+}
 
 func (n *fakeNode) IsNodeStateUnknown(ids.Node) bool { return false }
 

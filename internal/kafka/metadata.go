@@ -55,7 +55,7 @@ func (c *call) writeMetadata(request *kmsg.MetadataRequest) error {
 		}
 		defer c.releaseAfterTransmission(size, maxTransmissionPollCount)
 	}
-	isCurrent := c.server.node.IsCatalogCurrent() && confirmation.IsCatalogConfirmed
+	isCurrent := c.server.node.GetCatalogStatus().IsCurrent && confirmation.IsCatalogConfirmed
 	t := c.server.getTopology()
 	topics, hasUnconfirmed := c.selectMetadataTopics(t, request, isCurrent), false
 	for index, topic := range topics {
@@ -245,7 +245,7 @@ func (c *call) selectMetadataTopics(t *topology, request *kmsg.MetadataRequest, 
 		case result.err == nil:
 			isListed[topic] = true
 			result.name, result.topic = &topic.Name, topic
-		case !c.server.node.IsCatalogCurrent() || errors.Is(result.err, errRightsUnconfirmed):
+		case !c.server.node.GetCatalogStatus().IsCurrent || errors.Is(result.err, errRightsUnconfirmed):
 			result.err = errTopicUnconfirmed
 		case errors.Is(result.err, errUnknownTopic) || errors.Is(result.err, errUnknownTopicID):
 			if !isCatalogCurrent || requested.Topic != nil && t.catalog.CheckNameIsFree(*requested.Topic) != nil {

@@ -70,7 +70,7 @@ func (s *Server) mayTopicsBeLedElsewhere(t *topology) bool {
 
 // mayPartitionHideTopics holds on either side of a partition, and until the node has caught up after it.
 func (s *Server) mayPartitionHideTopics() bool {
-	return s.node.MayHaveMissedChanges() || s.mayTopicsBeLedElsewhere(s.getTopology())
+	return s.node.GetCatalogStatus().MayHaveMissedChanges || s.mayTopicsBeLedElsewhere(s.getTopology())
 }
 
 // scheduleMetadataRefresh follows a response with an unconfirmed topic. An aiokafka consumer with its own client ID

@@ -77,7 +77,7 @@ func (c *call) handleSASLAuthenticate(request *kmsg.SASLAuthenticateRequest) err
 
 func (c *call) stepLogin(message []byte) ([]byte, error) {
 	// The catalog may catch up between the lookup of the user and the last step.
-	c.mayLoginBeOutdated = c.mayLoginBeOutdated || c.server.node.MayHaveMissedChanges()
+	c.mayLoginBeOutdated = c.mayLoginBeOutdated || c.server.node.GetCatalogStatus().MayHaveMissedChanges
 	reply, principal, err := c.conversation.Step(c.ctx, message)
 	if err == nil && principal != nil {
 		c.setPrincipal(principal)

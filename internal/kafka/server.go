@@ -126,7 +126,7 @@ func (s *Server) startConnection(conn *net.TCPConn) error {
 		})
 	case s.isIsolated():
 		s.metrics.countClose(closeIsolated)
-	case s.config.Authenticator != nil && !s.node.AreUsersCurrent(): // It may lack a revocation, or a new user.
+	case s.config.Authenticator != nil && !s.node.GetCatalogStatus().AreUsersCurrent: // It may lack a revocation, or a new user.
 		if len(s.connections) > 0 {
 			return s.refuseConnection(conn, func() { s.metrics.countClose(closeStarting) })
 		}

@@ -121,7 +121,7 @@ func (t *topology) findBroker(id ids.Node) (broker, bool) {
 
 // getTopicName resolves a topic ID.
 func (s *Server) getTopicName(id [16]byte) (string, error) {
-	isCurrent := s.node.IsCatalogCurrent()
+	isCurrent := s.node.GetCatalogStatus().IsCurrent
 	if topic := s.getTopology().topicsByID[id]; topic != nil {
 		return topic.Name, nil
 	}

@@ -114,7 +114,7 @@ func (c *call) findTransactionCoordinator(ctx context.Context, transactionalID s
 			if b, isAlive := c.server.getTopology().findBroker(c.server.node.GetGroupView(group).Leader); isAlive {
 				return b, nil
 			}
-		} else if err := coordinators.CreateTopic(); err != nil && c.server.node.IsCatalogCurrent() {
+		} else if err := coordinators.CreateTopic(); err != nil && c.server.node.GetCatalogStatus().IsCurrent {
 			return broker{}, c.refuseBeforeFinalization(err)
 		}
 		select {

@@ -41,7 +41,7 @@ func (m *testMember) injectRefusals(peers ...*testMember) {
 
 // checkMissedRight fails if m lacks the right, and reports none of the conditions that make a denial retriable.
 func (m *testMember) checkMissedRight(acl *controller.ACL) error {
-	if m.node.GetCatalog().IsAllowed(acl.User, acl.Right, "") || !m.node.AreUsersCurrent() || m.node.MayHaveMissedChanges() || HasSilentNode(m.node) {
+	if m.node.GetCatalog().IsAllowed(acl.User, acl.Right, "") || !m.node.GetCatalogStatus().AreUsersCurrent || m.node.GetCatalogStatus().MayHaveMissedChanges || HasSilentNode(m.node) {
 		return nil
 	}
 	return errors.New("the denial of a granted right is final")

@@ -21,6 +21,7 @@ import (
 //
 //nolint:revive // a comment for each alias would repeat that of its type
 type (
+	CatalogStatus     = metadata.CatalogStatus
 	Counters          = stats.Counters
 	Traffic           = stats.Traffic
 	Config            = process.Config

@@ -140,11 +140,7 @@ func (n *Node) GetCatalogGeneration() uint64 { return n.GetCommandVersion().Gene
 
 func (n *Node) GetCommandVersion() controller.Version { return n.metadata.GetCommandVersion() }
 
-func (n *Node) IsCatalogCurrent() bool { return n.metadata.IsCatalogCurrent() }
-
-func (n *Node) AreUsersCurrent() bool { return n.metadata.AreUsersCurrent() }
-
-func (n *Node) MayHaveMissedChanges() bool { return n.metadata.MayHaveMissedChanges() }
+func (n *Node) GetCatalogStatus() CatalogStatus { return n.metadata.GetCatalogStatus() }
 
 func (n *Node) IsMetadataDown() bool { return n.metadata.IsMetadataDown() }
 

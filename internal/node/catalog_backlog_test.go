@@ -61,8 +61,8 @@ func TestCatalogBacklogIsNotTransferredWhileTheReplicaIsRead(t *testing.T) {
 	s.isBlocked = nil
 	s.waitUntil("the replica has a gap", func() bool { return len(outdated.node.groups.FindGroup(ids.MetadataGroup).GetGaps()) > 0 })
 	s.runFor(2500 * time.Millisecond)
-	require.False(t, outdated.node.AreUsersCurrent())
-	s.waitUntil("logins are admitted", outdated.node.AreUsersCurrent)
+	require.False(t, outdated.node.GetCatalogStatus().AreUsersCurrent)
+	s.waitUntil("logins are admitted", func() bool { return outdated.node.GetCatalogStatus().AreUsersCurrent })
 	require.Nil(t, outdated.node.GetCatalog().GetUser("operator"))
 	require.LessOrEqual(t, s.countCatalogTransferRequests(), 4)
 }

@@ -96,7 +96,7 @@ func TestPartitionOfTwoNodesConfirmsNoDeletedTopic(t *testing.T) {
 	added := &testMember{cluster: c, id: 4, fs: memfs.New(1)}
 	c.members = append(c.members, added)
 	require.NoError(t, added.open())
-	require.True(t, c.scheduler.RunUntil(added.node.IsCatalogCurrent, time.Minute))
+	require.True(t, c.scheduler.RunUntil(func() bool { return added.node.GetCatalogStatus().IsCurrent }, time.Minute))
 	leader, follower, _ := c.getMetadataRoles()
 	minority := []*testMember{follower, added}
 	c.isBlocked = func(a, b *testMember) bool { return slices.Contains(minority, a) != slices.Contains(minority, b) }

@@ -37,14 +37,14 @@ func TestNodeBehindAGapInTheCatalogAdmitsNoRevokedUser(t *testing.T) {
 	s.runFor(15 * time.Second)
 	require.NotEmpty(t, outdated.node.groups.FindGroup(ids.MetadataGroup).GetGaps())
 	require.NotNil(t, outdated.node.GetCatalog().GetUser("operator"))
-	require.False(t, outdated.node.AreUsersCurrent())
+	require.False(t, outdated.node.GetCatalogStatus().AreUsersCurrent)
 
 	// Without a leader, it is like any node that is cut off, so an operator is not locked out for good.
 	s.cutPower(damaged)
-	s.waitUntil("logins are admitted", outdated.node.AreUsersCurrent)
+	s.waitUntil("logins are admitted", func() bool { return outdated.node.GetCatalogStatus().AreUsersCurrent })
 
 	s.start(leader, damaged)
 	s.runFor(10 * time.Second)
-	require.True(t, outdated.node.AreUsersCurrent())
+	require.True(t, outdated.node.GetCatalogStatus().AreUsersCurrent)
 	require.Nil(t, outdated.node.GetCatalog().GetUser("operator"))
 }

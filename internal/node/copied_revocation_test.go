@@ -17,7 +17,7 @@ func (s *scenario) startWithRefusals(member *testMember, peers ...*testMember) b
 		member.loop.Post(func() { member.handler.HandleRefusal(peer.id) })
 	}
 	s.runFor(time.Second)
-	return member.node.AreUsersCurrent() && member.node.GetCatalog().GetUser("operator") != nil
+	return member.node.GetCatalogStatus().AreUsersCurrent && member.node.GetCatalog().GetUser("operator") != nil
 }
 
 func TestRestartUndoesNoRevocationThatWasCopiedFromAPeer(t *testing.T) {
@@ -34,7 +34,7 @@ func TestRestartUndoesNoRevocationThatWasCopiedFromAPeer(t *testing.T) {
 	require.False(t, s.startWithRefusals(cut, leader, other))
 
 	s.start(other)
-	s.waitUntil("logins are admitted", cut.node.AreUsersCurrent)
+	s.waitUntil("logins are admitted", func() bool { return cut.node.GetCatalogStatus().AreUsersCurrent })
 	require.Nil(t, cut.node.GetCatalog().GetUser("operator"))
 }
 

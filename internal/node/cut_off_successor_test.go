@@ -16,7 +16,7 @@ func TestBalancingSkipsANodeThatReachesNoQuorum(t *testing.T) {
 	for id := ids.Node(4); id <= 5; id++ {
 		s.members = append(s.members, &testMember{cluster: s.testCluster, id: id, fs: memfs.New(1)})
 		s.start(s.members[id-1])
-		s.waitUntil("the node has joined", s.members[id-1].node.IsCatalogCurrent)
+		s.waitUntil("the node has joined", func() bool { return s.members[id-1].node.GetCatalogStatus().IsCurrent })
 	}
 	s.runFor(3 * time.Second)
 	s.leader.createTopic(t, "wide", 10, 5)

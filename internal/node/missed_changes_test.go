@@ -11,14 +11,14 @@ func TestNodeMayHaveMissedChangesUntilItsCatalogHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t)
 	leader, isolated, _ := s.getMetadataRoles()
-	require.False(t, isolated.node.MayHaveMissedChanges())
+	require.False(t, isolated.node.GetCatalogStatus().MayHaveMissedChanges)
 	s.isBlocked = func(a, _ *testMember) bool { return a == isolated }
 	s.runFor(3 * time.Second)
 	leader.createTopic(t, "other", 1, 1)
-	require.False(t, leader.node.MayHaveMissedChanges())
-	require.True(t, isolated.node.MayHaveMissedChanges())
+	require.False(t, leader.node.GetCatalogStatus().MayHaveMissedChanges)
+	require.True(t, isolated.node.GetCatalogStatus().MayHaveMissedChanges)
 	s.isBlocked = nil
-	require.True(t, s.scheduler.RunUntil(func() bool { return !isolated.node.MayHaveMissedChanges() }, 5*time.Second))
+	require.True(t, s.scheduler.RunUntil(func() bool { return !isolated.node.GetCatalogStatus().MayHaveMissedChanges }, 5*time.Second))
 	require.NotNil(t, isolated.node.GetCatalog().Topics["other"])
 }
 
@@ -27,7 +27,7 @@ func TestNodeWithoutALinkToTheLeaderMissesNoChanges(t *testing.T) {
 	s := newScenario(t)
 	_, cut, _ := s.cutMetadataLink()
 	s.runFor(3 * time.Second)
-	require.False(t, cut.node.MayHaveMissedChanges())
+	require.False(t, cut.node.GetCatalogStatus().MayHaveMissedChanges)
 }
 
 func TestResumedNodeMayHaveMissedChangesUntilItsCatalogHasCaughtUp(t *testing.T) {
@@ -42,9 +42,9 @@ func TestResumedNodeMayHaveMissedChangesUntilItsCatalogHasCaughtUp(t *testing.T)
 		s.runFor(5 * time.Second)
 		running.createTopic(t, "other", 1, 1)
 		paused.loop.Resume()
-		require.True(t, paused.node.MayHaveMissedChanges(), "isLeaderPaused=%v", isLeaderPaused)
-		require.True(t, s.scheduler.RunUntil(func() bool { return !paused.node.MayHaveMissedChanges() }, 5*time.Second))
+		require.True(t, paused.node.GetCatalogStatus().MayHaveMissedChanges, "isLeaderPaused=%v", isLeaderPaused)
+		require.True(t, s.scheduler.RunUntil(func() bool { return !paused.node.GetCatalogStatus().MayHaveMissedChanges }, 5*time.Second))
 		require.NotNil(t, paused.node.GetCatalog().Topics["other"], "isLeaderPaused=%v", isLeaderPaused)
-		require.False(t, s.scheduler.RunUntil(paused.node.MayHaveMissedChanges, 10*time.Second), "an idle node is not paused")
+		require.False(t, s.scheduler.RunUntil(func() bool { return paused.node.GetCatalogStatus().MayHaveMissedChanges }, 10*time.Second), "an idle node is not paused")
 	}
 }

@@ -47,10 +47,10 @@ func TestCatalogStopsBeingCurrentBehindAPeer(t *testing.T) {
 	s.droppedLanes = []transport.Lane{transport.Bulk}
 	leader.createTopic(t, "other", 1, 3)
 	s.runFor(3 * time.Second)
-	require.False(t, cut.node.IsCatalogCurrent())
+	require.False(t, cut.node.GetCatalogStatus().IsCurrent)
 	s.droppedLanes = nil
 	s.runFor(time.Second)
-	require.True(t, cut.node.IsCatalogCurrent())
+	require.True(t, cut.node.GetCatalogStatus().IsCurrent)
 }
 
 func TestReplicaThatAPeersCatalogDeletedStaysDeletedAfterARestart(t *testing.T) {
@@ -88,11 +88,11 @@ func TestStartingNodeLearnsOfARevocationWithoutAMetadataLeader(t *testing.T) {
 		s.isBlocked = func(a, _ *testMember) bool { return a == restarted }
 		s.start(restarted)
 		s.runFor(10 * time.Second)
-		require.False(t, restarted.node.AreUsersCurrent(), "isWiped=%v", isWiped)
+		require.False(t, restarted.node.GetCatalogStatus().AreUsersCurrent, "isWiped=%v", isWiped)
 
 		s.isBlocked, s.droppedLanes = nil, []transport.Lane{transport.Live} // no leader can replicate
 		s.runFor(10 * time.Second)
-		require.False(t, restarted.node.AreUsersCurrent(), "isWiped=%v", isWiped)
+		require.False(t, restarted.node.GetCatalogStatus().AreUsersCurrent, "isWiped=%v", isWiped)
 		require.NotEmpty(t, restarted.node.GetCatalog().Nodes)
 		require.Nil(t, restarted.node.GetCatalog().GetUser("operator"))
 	}
@@ -125,7 +125,7 @@ func TestResetAfterARecoveryFromAnAbsentSurvivorKeepsARevocation(t *testing.T) {
 	s.start(survivor)
 	s.runFor(5 * time.Second)
 	s.recoverGroups(survivor, ids.MetadataGroup)
-	s.waitUntil("logins are admitted", survivor.node.AreUsersCurrent)
+	s.waitUntil("logins are admitted", func() bool { return survivor.node.GetCatalogStatus().AreUsersCurrent })
 	require.NotNil(t, survivor.node.GetCatalog().GetUser("operator"), "the policy keep accepts this")
 	survivor.executeCommand(t, credentialReset)
 	require.Nil(t, survivor.node.GetCatalog().GetUser("operator"))
@@ -137,17 +137,17 @@ func TestStartingNodeAdmitsNoLoginUntilALeaderConfirmsIt(t *testing.T) {
 	s.cutPower(s.members...)
 	s.start(s.leader)
 	s.runFor(5 * time.Second)
-	require.False(t, s.leader.node.AreUsersCurrent())
+	require.False(t, s.leader.node.GetCatalogStatus().AreUsersCurrent)
 	for _, stopped := range []*testMember{s.second, s.third} {
 		s.leader.loop.Post(func() { s.leader.handler.HandleRefusal(stopped.id) })
 	}
 	s.runFor(time.Minute)
-	require.False(t, s.leader.node.AreUsersCurrent())
+	require.False(t, s.leader.node.GetCatalogStatus().AreUsersCurrent)
 	require.True(t, s.leader.node.IsMetadataDown(), "status and recovery are available")
 
 	s.start(s.second)
-	require.True(t, s.scheduler.RunUntil(s.leader.node.AreUsersCurrent, 10*time.Second))
+	require.True(t, s.scheduler.RunUntil(func() bool { return s.leader.node.GetCatalogStatus().AreUsersCurrent }, 10*time.Second))
 	s.cutPower(s.second)
 	s.runFor(time.Minute)
-	require.True(t, s.leader.node.AreUsersCurrent(), "a running node admits logins during an outage")
+	require.True(t, s.leader.node.GetCatalogStatus().AreUsersCurrent, "a running node admits logins during an outage")
 }

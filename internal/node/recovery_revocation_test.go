@@ -44,7 +44,7 @@ func (s *scenario) recoverCatalogWithout(lost controller.Command, isCommitted bo
 	s.start(survivor)
 	s.runFor(5 * time.Second)
 	s.recoverGroups(survivor, ids.MetadataGroup)
-	s.waitUntil("logins are admitted", survivor.node.AreUsersCurrent)
+	s.waitUntil("logins are admitted", func() bool { return survivor.node.GetCatalogStatus().AreUsersCurrent })
 	return holder, survivor
 }
 
@@ -141,14 +141,14 @@ func TestRecoveryWithAResetAdmitsNoLoginBeforeIt(t *testing.T) {
 			s.cutPower(survivor)
 			s.start(survivor)
 		}
-		require.True(t, s.scheduler.RunUntil(survivor.node.AreUsersCurrent, time.Minute))
+		require.True(t, s.scheduler.RunUntil(func() bool { return survivor.node.GetCatalogStatus().AreUsersCurrent }, time.Minute))
 		require.False(t, survivor.node.GetCatalog().HasCredentials(credentialReset.Caller), "losesPower=%v", losesPower)
 
 		survivor.executeCommand(t, newPasswordCommand(t, "second"))
 		s.cutPower(survivor)
 		s.start(survivor)
 		s.runFor(10 * time.Second)
-		require.True(t, survivor.node.AreUsersCurrent())
+		require.True(t, survivor.node.GetCatalogStatus().AreUsersCurrent)
 		require.NotNil(t, survivor.node.GetCatalog().GetUser("operator"), "the reset runs once")
 	}
 }

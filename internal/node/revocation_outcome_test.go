@@ -18,7 +18,7 @@ func newAuthenticatedScenario(t *testing.T) *scenario {
 	s := newScenarioOn(t, c)
 	s.leader.createOperator(t)
 	for _, m := range s.members {
-		require.True(t, m.node.AreUsersCurrent())
+		require.True(t, m.node.GetCatalogStatus().AreUsersCurrent)
 	}
 	return s
 }
@@ -94,9 +94,9 @@ func TestRevocationSucceedsBesideAStoppedNode(t *testing.T) {
 
 		s.isBlocked = func(a, _ *testMember) bool { return a == stopped }
 		s.start(stopped)
-		require.False(t, s.scheduler.RunUntil(stopped.node.AreUsersCurrent, time.Minute))
+		require.False(t, s.scheduler.RunUntil(func() bool { return stopped.node.GetCatalogStatus().AreUsersCurrent }, time.Minute))
 		s.isBlocked = nil
-		s.waitUntil("logins are admitted", stopped.node.AreUsersCurrent)
+		s.waitUntil("logins are admitted", func() bool { return stopped.node.GetCatalogStatus().AreUsersCurrent })
 		require.Nil(t, stopped.node.GetCatalog().GetUser("operator"))
 	}
 }
@@ -119,7 +119,7 @@ func TestStopOfAnEarlierProcessCompletesNoRevocation(t *testing.T) {
 	stop := leader.node.GetCatalog().GetProcess(restarted.id)
 	require.True(t, stop.IsStopped)
 	s.start(restarted)
-	s.waitUntil("logins are admitted", restarted.node.AreUsersCurrent)
+	s.waitUntil("logins are admitted", func() bool { return restarted.node.GetCatalogStatus().AreUsersCurrent })
 	s.isBlocked = func(a, _ *testMember) bool { return a == restarted }
 	s.runFor(3 * time.Second)
 
@@ -136,13 +136,13 @@ func TestStopBeforeARecoveryCompletesNoRevocation(t *testing.T) {
 	s.stopGracefully(restarted)
 	s.cutPower(survivor)
 	s.start(restarted)
-	s.waitUntil("logins are admitted", restarted.node.AreUsersCurrent)
+	s.waitUntil("logins are admitted", func() bool { return restarted.node.GetCatalogStatus().AreUsersCurrent })
 	s.cutPower(leader)
 	s.isBlocked = func(a, _ *testMember) bool { return a == restarted }
 	s.start(survivor)
 	s.runFor(5 * time.Second)
 	s.recoverGroups(survivor, ids.MetadataGroup)
-	s.waitUntil("logins are admitted", survivor.node.AreUsersCurrent)
+	s.waitUntil("logins are admitted", func() bool { return survivor.node.GetCatalogStatus().AreUsersCurrent })
 	require.True(t, survivor.node.GetCatalog().GetProcess(restarted.id).IsStopped)
 	unconfirmed := []ids.Node{min(leader.id, restarted.id), max(leader.id, restarted.id)}
 	require.ErrorContains(t, survivor.tryCommand(t, controller.Command{RemoveACL: &operatorACL}), fmt.Sprint("nodes ", unconfirmed))

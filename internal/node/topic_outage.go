@@ -11,7 +11,7 @@ import (
 type OutageView interface {
 	GetCatalog() *controller.Catalog
 	GetGroupView(group ids.Group) GroupView
-	IsCatalogCurrent() bool
+	GetCatalogStatus() CatalogStatus
 	IsNodeSilent(id ids.Node) bool
 	IsNodeStateUnknown(id ids.Node) bool
 }
@@ -33,5 +33,5 @@ func MayTopicBeOutdated(n OutageView, topic *controller.Topic) bool {
 // IsTopicUnconfirmable reports that no known leader can confirm topic, and no reachable node has a newer catalog.
 func IsTopicUnconfirmable(n OutageView, topic *controller.Topic) bool {
 	isLed := func(id ids.Group) bool { return n.GetGroupView(id).Leader != ids.NoNode }
-	return !isLed(ids.MetadataGroup) && !slices.ContainsFunc(topic.Groups, isLed) && n.IsCatalogCurrent()
+	return !isLed(ids.MetadataGroup) && !slices.ContainsFunc(topic.Groups, isLed) && n.GetCatalogStatus().IsCurrent
 }

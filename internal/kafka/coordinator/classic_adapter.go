@@ -75,7 +75,7 @@ func (g *group) downgradeIfEmpty() {
 
 func (c *consumerMembership) handleClassicJoin(request *kmsg.JoinGroupRequest, client Client) *kmsg.JoinGroupResponse {
 	g, now := c.group, time.Now()
-	if c.isDowngrading || len(c.members) == 0 || !g.partition.node.IsCatalogCurrent() {
+	if c.isDowngrading || len(c.members) == 0 || !g.partition.node.GetCatalogStatus().IsCurrent {
 		return RefuseJoin(kerr.CoordinatorLoadInProgress.Code, request.MemberID)
 	}
 	settings, owned, isValid := parseClassicProtocols(g.partition.node.GetCatalog(), request.Protocols, 0)
@@ -156,7 +156,7 @@ func (c *consumerMembership) handleClassicHeartbeat(request *kmsg.HeartbeatReque
 	switch {
 	case code != 0 || c.isDowngrading:
 		return code
-	case n.IsCatalogCurrent() && m.holdsDeletedTopic(n.GetCatalog()): // see removeMemberOfDeletedTopic
+	case n.GetCatalogStatus().IsCurrent && m.holdsDeletedTopic(n.GetCatalog()): // see removeMemberOfDeletedTopic
 		c.removeMember(m)
 		return kerr.UnknownMemberID.Code
 	case m.Epoch != c.AssignmentEpoch || len(m.Revoking) > 0 || len(c.listGrantable(m)) > 0:

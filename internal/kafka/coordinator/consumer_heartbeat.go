@@ -82,7 +82,7 @@ func (g *group) prepareConsumerProtocol(ctx context.Context, isJoin bool) *kmsg.
 		return RefuseConsumerHeartbeat(code, "")
 	}
 	switch n := g.partition.node; {
-	case g.state == stateDead || g.consumers != nil && g.consumers.isDowngrading || isJoin && !n.IsCatalogCurrent():
+	case g.state == stateDead || g.consumers != nil && g.consumers.isDowngrading || isJoin && !n.GetCatalogStatus().IsCurrent:
 		return RefuseConsumerHeartbeat(kerr.CoordinatorLoadInProgress.Code, "")
 	case g.consumers != nil:
 		return nil
@@ -207,7 +207,7 @@ func (c *consumerMembership) applySettings(
 	settings.Regex = *cmp.Or(request.SubscribedTopicRegex, &settings.Regex)
 	if settings.Regex == "" {
 		settings.RegexTopics = nil
-	} else if isJoin || settings.Regex != m.Regex || resolvedCatalog.Value() != catalog && n.IsCatalogCurrent() {
+	} else if isJoin || settings.Regex != m.Regex || resolvedCatalog.Value() != catalog && n.GetCatalogStatus().IsCurrent {
 		settings.RegexTopics, resolvedCatalog = c.regexMatches.listTopics(catalog, settings.Regex, mayDescribe), weak.Make(catalog)
 	}
 	code := c.updateMember(m, memberID, settings)

@@ -38,7 +38,7 @@ func (c *consumerMembership) listSubscribedTopics(catalog *controller.Catalog) (
 func (c *consumerMembership) updateTargets() {
 	n := c.group.partition.node
 	catalog := n.GetCatalog()
-	if c.checkedCatalog.Value() == catalog && c.Epoch == c.AssignmentEpoch || !n.IsCatalogCurrent() {
+	if c.checkedCatalog.Value() == catalog && c.Epoch == c.AssignmentEpoch || !n.GetCatalogStatus().IsCurrent {
 		return
 	}
 	topics, indexByName := c.listSubscribedTopics(catalog)
