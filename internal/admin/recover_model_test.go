@@ -34,7 +34,7 @@ func (*walHost) AdvanceEpoch()                              {}
 func (*walHost) Send(ids.Node, *raft.Message)               {}
 func (*walHost) EndRecord(bool) uint64                      { return 1 }
 func (h *walHost) GetOpenSequence() uint64                  { return h.sequence }
-func (*walHost) RequestFlush()                              {}
+func (*walHost) MarkDirty()                                 {}
 func (h *walHost) BeginRecord() *wire.Writer {
 	h.records = append(h.records, &wire.Writer{})
 	return h.records[len(h.records)-1]

@@ -49,7 +49,7 @@ func (*modelGroup) BeginRecord() *wire.Writer                  { return &wire.Wr
 func (g *modelGroup) EndRecord(bool) uint64                    { g.sequence++; return g.sequence }
 func (g *modelGroup) GetOpenSequence() uint64                  { return g.sequence + 1 }
 func (*modelGroup) AddOmittedBytes(int)                        {}
-func (*modelGroup) RequestFlush()                              {}
+func (*modelGroup) MarkDirty()                                 {}
 func (*modelGroup) GetPredecessorEndTime() int64               { return 0 }
 func (*modelGroup) ReserveProducerMemory(int) error            { return nil }
 func (*modelGroup) IsOwnerRevoked(uint64) bool                 { return false }

@@ -30,7 +30,7 @@ func (s *scenario) storeEarlierCompactionEnd(encoded string) {
 	delete(stored, "compaction_limit")
 	stored["compaction_end"] = json.RawMessage(encoded)
 	g.AmendSettings(string(rpc.EncodeJSON(stored)))
-	g.RequestFlush()
+	g.MarkDirty()
 	s.runFor(5 * time.Second)
 }
 

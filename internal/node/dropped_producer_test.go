@@ -20,7 +20,7 @@ func TestDroppedProducerWritesOnlyIfTheClusterForgetsProducers(t *testing.T) {
 	laterTime := c.leader.node.GetClusterTime().Add(7 * 24 * time.Hour).UnixMilli()
 	c.leader.loop.Post(func() {
 		g.DropProducers(0, laterTime, replica.Expiry{KafkaBefore: laterTime}) // as if the store were full a week later
-		g.RequestFlush()
+		g.MarkDirty()
 	})
 	c.runFor(10 * time.Second)
 

@@ -106,7 +106,7 @@ func (n events) HandleMembershipAnnouncement(id ids.Group, membership *raft.Memb
 // HandleRouteChange lets the appends that wait for an election name the new leader.
 func (n events) HandleRouteChange(id ids.Group) {
 	if g := n.groups.FindGroup(id); g != nil && n.appends.HasHeldAppends(g) {
-		g.RequestFlush()
+		g.MarkDirty()
 	}
 }
 

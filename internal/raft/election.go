@@ -39,12 +39,12 @@ const (
 )
 
 type electionState struct {
-	deadline     time.Duration // of the next pre-vote, or 0
-	barredUntil  time.Duration
-	cause        Cause
-	votes        []ReplicaID
-	preVoteCount int
-	failureCount int
+	deadline        time.Duration // of the next pre-vote, or 0
+	backoffDeadline time.Duration
+	cause           Cause
+	votes           []ReplicaID
+	preVoteCount    int
+	failureCount    int
 	// isVotePending holds from a vote until a leader is known or the next pre-vote starts.
 	isVotePending bool
 	voteTime      time.Duration
@@ -128,7 +128,7 @@ func (g *Group) tickElection(now time.Duration) {
 	if !e.isScheduled() {
 		g.scheduleElection(Cause{Reason: ReasonNoLeader}, 0)
 	}
-	if now < max(e.deadline+g.getVoteExtension(), e.barredUntil) || !g.IsVoter() {
+	if now < max(e.deadline+g.getVoteExtension(), e.backoffDeadline) || !g.IsVoter() {
 		return
 	}
 	if !g.canCampaign() || !g.membership.HasQuorum(g.isMemberAlive) {

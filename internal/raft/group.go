@@ -109,8 +109,8 @@ type Host interface {
 	GetOpenSequence() uint64
 	// AddOmittedBytes reports by how much compression has shortened the entries of the open record.
 	AddOmittedBytes(byteCount int)
-	// RequestFlush asks for a call of Group.Flush after the current batch of events.
-	RequestFlush()
+	// MarkDirty asks for a call of Group.Flush after the current batch of events.
+	MarkDirty()
 }
 
 // StateMachine consumes the committed log.

@@ -68,7 +68,7 @@ func (n *testNode) CanFillDisk() bool                     { return true }
 func (n *testNode) GetElectionPriority() ElectionPriority { return NormalPriority }
 func (n *testNode) GetEpoch() uint64                      { return n.epoch }
 func (n *testNode) AdvanceEpoch()                         { n.epoch++ }
-func (n *testNode) RequestFlush()                         {}
+func (n *testNode) MarkDirty()                            {}
 func (n *testNode) EncodeState() []byte                   { return slices.Clone(n.state) }
 func (n *testNode) HandleLateSave(*Entry)                 {}
 func (n *testNode) IsWellFormed(*Entry) bool              { return true }

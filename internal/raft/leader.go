@@ -128,7 +128,7 @@ func (g *Group) GetLeaderAge() time.Duration { return g.host.Now() - g.leader.st
 func (g *Group) Propose(entry Entry) uint64 {
 	entry.Index, entry.Term = g.GetLastIndex()+1, g.term
 	g.appendEntry(entry)
-	g.host.RequestFlush()
+	g.host.MarkDirty()
 	return entry.Index
 }
 
@@ -221,7 +221,7 @@ func (g *Group) StepDown(cause Cause) {
 }
 
 // AbstainFromElection keeps a replica that has just stepped down out of the next election.
-func (g *Group) AbstainFromElection() { g.election.barredUntil = g.host.Now() + barDuration }
+func (g *Group) AbstainFromElection() { g.election.backoffDeadline = g.host.Now() + barDuration }
 
 // Transfer hands leadership to target as soon as it holds the whole tail. If that takes too long, a forced
 // transfer steps down and any other is abandoned. It requires the Leader role.

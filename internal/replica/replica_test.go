@@ -45,7 +45,7 @@ func (h *testHost) Send(ids.Node, *raft.Message)               {}
 func (h *testHost) GetOpenSequence() uint64                    { return 0 }
 func (h *testHost) AddOmittedBytes(int)                        {}
 func (h *testHost) BeginRecord() *wire.Writer                  { return &wire.Writer{} }
-func (h *testHost) RequestFlush()                              {}
+func (h *testHost) MarkDirty()                                 {}
 func (h *testHost) EndRecord(bool) uint64                      { h.sequence++; return h.sequence }
 
 func newLeader(t testing.TB) *testHost {

@@ -149,11 +149,11 @@ func (s *Service) attemptOnLoop(request *Request, hasTurn bool) attemptOutcome {
 		}
 		request.awaitsCommit = checked.IsPending()
 		g.AnswerUnproposed(&proposal, &checked)
-		g.RequestFlush()
+		g.MarkDirty()
 		return appendDuplicate
 	case replica.RefusedBatch:
 		g.AnswerUnproposed(&proposal, &checked)
-		g.RequestFlush()
+		g.MarkDirty()
 		return appendRefused
 	case replica.NewBatch:
 	}
@@ -181,7 +181,7 @@ func (s *Service) attemptOnLoop(request *Request, hasTurn bool) attemptOutcome {
 	}
 	request.getRefusals().recordProposal(request)
 	s.forgottenProducers.recordProposal(request)
-	g.RequestFlush()
+	g.MarkDirty()
 	return appendProposed
 }
 

@@ -50,7 +50,7 @@ func (g *Group) GetOpenSequence() uint64 { return g.table.WAL.GetOpenSequence() 
 
 func (g *Group) AddOmittedBytes(byteCount int) { g.getShard().output.wal.AddOmittedBytes(byteCount) }
 
-func (g *Group) RequestFlush() {
+func (g *Group) MarkDirty() {
 	if !g.isDirty {
 		s := g.getShard()
 		g.isDirty, s.dirtyGroups = true, append(s.dirtyGroups, g)

@@ -80,7 +80,7 @@ func (g *Group) UpdateLedTerm() (isChanged bool) {
 	return true
 }
 
-// FlushConsensus sends and saves what the batch of tasks has produced. A later RequestFlush queues the replica again.
+// FlushConsensus sends and saves what the batch of tasks has produced. A later MarkDirty queues the replica again.
 func (g *Group) FlushConsensus() {
 	g.Flush()
 	g.isDirty = false

@@ -76,7 +76,7 @@ func (s *Shard) AddWork(workCount int) {
 	}
 }
 
-// TakeDirtyGroup returns the replicas in the order of their RequestFlush, and then nil.
+// TakeDirtyGroup returns the replicas in the order of their MarkDirty, and then nil.
 func (s *Shard) TakeDirtyGroup() *Group {
 	if s.takenCount == len(s.dirtyGroups) {
 		clear(s.dirtyGroups)

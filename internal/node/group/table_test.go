@@ -15,9 +15,9 @@ func TestDirtyGroupsAreTakenOnceInOrder(t *testing.T) {
 	for g := shard.TakeDirtyGroup(); g != nil; g = shard.TakeDirtyGroup() {
 		g.FlushConsensus()
 	}
-	second.RequestFlush()
-	first.RequestFlush()
-	second.RequestFlush()
+	second.MarkDirty()
+	first.MarkDirty()
+	second.MarkDirty()
 	require.Same(t, second, shard.TakeDirtyGroup())
 	require.Same(t, first, shard.TakeDirtyGroup())
 	require.Nil(t, shard.TakeDirtyGroup())

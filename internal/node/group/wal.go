@@ -73,7 +73,7 @@ func (g *Group) setBaseBytes(size int) {
 func (g *Group) HandleWALSync(sequence uint64) {
 	if !g.IsClosed {
 		g.HandleSynced(sequence)
-		g.RequestFlush()
+		g.MarkDirty()
 	}
 }
 

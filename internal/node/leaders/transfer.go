@@ -122,7 +122,7 @@ func (s *Supervisor) planTransfers() {
 			s.LogSummary.AddEvent("stepped down", decision.Reason, g.ID)
 			g.StepDown(cause)
 			g.AbstainFromElection()
-			g.RequestFlush()
+			g.MarkDirty()
 		case decision.Target != ids.NoNode:
 			_ = s.transferTo(g, decision.Target, cause, input.ForcedReason != "") // the target is a voter and no transfer runs
 			s.lastTransferTime = s.Now()
@@ -133,7 +133,7 @@ func (s *Supervisor) planTransfers() {
 			}
 		case input.ForcedReason != "" && decision.Hold == leadership.HoldNoSuccessor && g.CanOthersElect():
 			g.StepDown(cause)
-			g.RequestFlush()
+			g.MarkDirty()
 		default:
 			getState(g).heldTransfer = fmt.Sprintf("%s: %s (%s)", decision.Reason, decision.Hold, decision.Detail)
 			if !wasHeld[g.ID] {

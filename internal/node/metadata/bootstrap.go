@@ -185,9 +185,9 @@ type groupBootstrap struct {
 	PreviousTerm uint64 `json:"previous_term,omitempty"`
 }
 
-// RemindInitialVoters reaches a voter that is cut off from the metadata leader. It would otherwise not create its
+// NotifyInitialVoters reaches a voter that is cut off from the metadata leader. It would otherwise not create its
 // replica, whose vote the group may need.
-func (s *Service) RemindInitialVoters(g *group.Group) {
+func (s *Service) NotifyInitialVoters(g *group.Group) {
 	if s.GetCatalog().IsRestoredGroup(g.ID) {
 		return
 	}

@@ -71,7 +71,7 @@ func (h *producerStoreHost) holdStoreUntil(done func()) func() {
 func (h *producerStoreHost) HandleChange() {
 	if h.manager.Groups.FindGroup(h.ID) == h.Group { // not a quarantined copy
 		h.HandleProducerStoreChange()
-		h.RequestFlush()
+		h.MarkDirty()
 	}
 }
 

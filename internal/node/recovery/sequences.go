@@ -118,7 +118,7 @@ func (s *Service) restoreProducers(g *group.Group, maxID int64, done func(error)
 				return true
 			}
 			isDone, err = g.RestoreScannedProducers(state)
-			g.RequestFlush()
+			g.MarkDirty()
 			return isDone || err != nil
 		}, func() {
 			switch {

@@ -223,7 +223,7 @@ type Metadata interface {
 	GetCatalog() *controller.Catalog
 	IsCatalogCurrent() bool
 	IsCatalogFromPeer() bool
-	RemindInitialVoters(g *group.Group)
+	NotifyInitialVoters(g *group.Group)
 	ReplaceForgottenGroupCount(g *group.Group)
 	RestartCatalog()
 }

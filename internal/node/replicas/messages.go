@@ -75,7 +75,7 @@ func (d *Driver) handleMessage(p *peers.Peer, id ids.Group, message *raft.Messag
 func stepMessage(g *group.Group, from *peers.Peer, message *raft.Message, health ShardHealth) {
 	message.Entries = health.LimitFollowerEntries(message.Entries)
 	g.Step(from.ID, message)
-	g.RequestFlush()
+	g.MarkDirty()
 }
 
 // isExempt lets small control entries through a full WAL, because they are what frees a full disk.

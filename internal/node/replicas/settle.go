@@ -4,7 +4,7 @@ import (
 	"pacelog/internal/node/group"
 )
 
-// RunShards gives the replicas their queued messages and syncs, and settles each that has called RequestFlush. That can
+// RunShards gives the replicas their queued messages and syncs, and settles each that has called MarkDirty. That can
 // leave new work for the shards.
 func (d *Driver) RunShards() {
 	d.inboxBytes, d.hasClosedGroup = 0, false

@@ -92,7 +92,7 @@ func finishTick(g *group.Group, tick *consensusTick, appends ShardAppends) (tail
 		g.ProposeClusterVersion(tick.clusterVersion)
 	}
 	if (g.GetRole() == raft.Leader) != (g.LedTerm != 0) || appends.HasParkedAppends(g) {
-		g.RequestFlush()
+		g.MarkDirty()
 	}
 	return g.GetTailBytes()
 }
@@ -116,7 +116,7 @@ func (d *Driver) scanStores() {
 func (d *Driver) TickMaintenance() {
 	for _, g := range d.Groups.ListGroups() {
 		if d.IsDue(maintenanceInterval, uint64(g.ID)) {
-			d.Metadata.RemindInitialVoters(g)
+			d.Metadata.NotifyInitialVoters(g)
 			d.maintainGroup(g)
 		}
 	}

@@ -90,7 +90,7 @@ func (d *Detector) StopReplica(g *group.Group) {
 	if g.GetRole() == raft.Leader {
 		g.StepDown(raft.Cause{Reason: raft.ReasonLeaderLost})
 	}
-	g.RequestFlush()
+	g.MarkDirty()
 }
 
 func (d *Detector) DescribeDivergence() (problems []string) {

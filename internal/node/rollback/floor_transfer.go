@@ -32,7 +32,7 @@ func (d *Detector) fetchHolderLog(g *group.Group) {
 		reply := wire.Reader{Buffer: result.Payload}
 		if message.Decode(&reply); reply.Err == nil && d.canExtendLog(g) {
 			g.ApplyFloorReply(&message)
-			g.RequestFlush()
+			g.MarkDirty()
 		}
 	})
 }

@@ -68,7 +68,7 @@ func (s *Service) openTransaction(g *group.Group, transaction replica.Transactio
 		return nodeerr.ErrCoordinatorUnavailable // The client's retry gets the final answer.
 	}
 	err := g.ProposeBegin(transaction, s.getPageLength())
-	g.RequestFlush()
+	g.MarkDirty()
 	return err
 }
 

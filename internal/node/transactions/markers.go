@@ -85,7 +85,7 @@ func (s *Service) proposeMarker(g *group.Group, marker replica.MarkerProposal, d
 	marker.PageLength, marker.Deadline = s.getPageLength(), s.Now()+requestTimeout
 	marker.Completer = replica.CompleterFunc(func(outcome replica.Outcome) { done(outcome.Err) })
 	g.ProposeMarker(&marker)
-	g.RequestFlush()
+	g.MarkDirty()
 }
 
 // getPageLength returns replica.MarkerProposal.PageLength. It is lower only under a small memory limit.
