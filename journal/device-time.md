@@ -12,8 +12,8 @@ fifth of the time, sources that spent a fifth on syncs, and a ramp of two second
 |---|---|
 | Model (`model.go`, `fit.go`) | Each completed operation is a sample: the work that completed while it was outstanding, and the time. Every 16 to 64 samples, a least-squares fit of relative errors gives the costs |
 | Window (`window.go`) | Jobs fill the predicted time until the next WAL write, plus 4 ms. Recent throughput bounds their bytes, in case the model is out of date |
-| WAL period (`wal.go`) | Ten times a sync, within a share of the latency target. It applies only while jobs run, so it adds nothing on an idle disk |
-| Latency share (`latency_share.go`) | From 15 to 85% of the target, by the late commits. It trades syncs for latency, and cannot idle the disk |
+| WAL period (`wal.go`) | Ten times a sync, within the latency share and a third of the target. It applies only while jobs run, so it adds nothing on an idle disk |
+| Latency share (`latency_share.go`) | From 15 to 80% of the target, by the late commits. It trades syncs for latency, and cannot idle the disk |
 | Weights (`class.go`) | Fair queueing of device time. A deferrable class reaches the flush's weight at half of its bound |
 | Throttle (`throttle.go`) | The bytes between two stalls that end a multiple of 100 ms apart are the limit |
 | Compaction (`node/compactor/debt.go`) | A receiver postpones its followers' passes. Their debt later has a follower's bound, so a new leader refuses no appends for it |

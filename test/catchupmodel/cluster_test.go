@@ -16,6 +16,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/loop/looptest"
 	"pacelog/internal/node"
+	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/vfs/memfs"
 )
 
@@ -184,6 +185,7 @@ func (c *cluster) getReport(m *machine) (report *node.Report) {
 type result struct {
 	inStepTime, worstP99, p999 time.Duration
 	replayBytesPerSecond       float64
+	disk                       iosched.Status // of the returning node when it was in step
 }
 
 // measureCatchUp restarts a node that has missed backlogBytes, under live load.
@@ -208,7 +210,7 @@ func (c *cluster) measureCatchUp() (measured result) {
 		if measured.inStepTime == 0 && returning.node != nil {
 			report := c.getReport(returning)
 			if report.IsReady && report.QuorumCount > c.groupCount && report.CatchUp.GroupCount == 0 {
-				measured.inStepTime = elapsed
+				measured.inStepTime, measured.disk = elapsed, report.Disk
 			}
 		}
 		return measured.inStepTime > 0 && elapsed/latencyWindow > measured.inStepTime/latencyWindow

@@ -157,7 +157,7 @@ func TestSmallCatchUpHoldsTheLatencyTarget(t *testing.T) {
 		s.groupCount, s.backlogBytes, s.liveBytesPerSecond, s.absence = 6, 30e6, 1e6, 3*time.Second
 	})
 	measured := startCluster(t, small, 1).measureCatchUp()
-	t.Logf("%+v", measured)
+	t.Logf("in step after %v at a p99 of %v", measured.inStepTime, measured.worstP99)
 	require.Less(t, measured.inStepTime, 5*time.Second, "in virtual time")
 	require.Less(t, measured.worstP99, 50*time.Millisecond)
 }

@@ -10,7 +10,7 @@ const (
 	// The bounds and the initial value of latencyShare.share.
 	minLatencyShare     = 0.15
 	initialLatencyShare = 0.5
-	maxLatencyShare     = 0.85
+	maxLatencyShare     = 0.8
 	// allowedLateShare of the appends may be late, because the latency target is a p99.
 	allowedLateShare = 0.005
 	// latencyShareGain is the growth of the share per second. It falls up to maxDecreaseFactor times as fast.

@@ -83,7 +83,7 @@ func TestLateCommitsShortenTheWALPeriodButLeaveTheDeviceBusy(t *testing.T) {
 	promptRate, promptP99 := measure(load.CommitCounts{Total: 100})
 	lateRate, lateP99 := measure(load.CommitCounts{Total: 100, Late: 100})
 	t.Logf("%.1f MiB/s at %v, and with late commits %.1f MiB/s at %v", promptRate, promptP99, lateRate, lateP99)
-	require.Greater(t, promptRate, 0.85*24)
+	require.Greater(t, promptRate, 0.8*24)
 	require.Less(t, lateP99, promptP99*2/3)
 	require.Greater(t, lateRate, 0.5*24)
 }

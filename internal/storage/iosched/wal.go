@@ -9,6 +9,8 @@ import (
 const (
 	// WAL syncs should take syncShare of the device's time while jobs use it.
 	syncShare = 0.1
+	// maxPeriodShare of the latency target bounds the period, because the node does not see the commits that it delays as a follower.
+	maxPeriodShare = 0.33
 	// minJobShare of a sync's time is left to jobs after each write, even if the writes alone miss the latency target.
 	minJobShare = 0.125
 	// walAverageCount is the number of writes over which their time is averaged.
@@ -60,7 +62,8 @@ func (s *Scheduler) getNextWALTime() time.Duration {
 // for at most that period, the jobs that overrun it, and the write.
 func (s *Scheduler) getBusyWALPeriod() time.Duration {
 	syncTime := s.model.device.SyncTime + s.model.device.RequestTime
-	maxPeriod := scaleDuration(s.budget.Target, s.latency.share) - s.getOverrunTime() - s.wal.meanTime
+	maxPeriod := min(scaleDuration(s.budget.Target, s.latency.share)-s.getOverrunTime()-s.wal.meanTime,
+		scaleDuration(s.load.Budget.Target, maxPeriodShare*s.load.GetDiskFactor()))
 	return max(min(scaleDuration(syncTime, s.load.GetDiskFactor()/syncShare), maxPeriod), 0)
 }
 
