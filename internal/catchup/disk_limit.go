@@ -1,6 +1,11 @@
 package catchup
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"pacelog/internal/ids"
+)
 
 const (
 	// A source's disk limits a backfill once reads have been pending, and a request has waited for minRequestWait, in
@@ -17,10 +22,11 @@ const (
 type diskLimit struct {
 	readingShare float64
 	readTime     time.Duration // of the last tick with a pending read
-	isLimiting   bool
+	// receiverCount is the most peers that were served at once while the disk was the limit, or 0 if it is not.
+	receiverCount int
 }
 
-func (d *diskLimit) recordTick(now time.Duration, isReading bool, requestWait time.Duration) {
+func (d *diskLimit) recordTick(now time.Duration, isReading bool, requestWait time.Duration, receiverCount int) {
 	d.readingShare -= d.readingShare / readingTickCount
 	if isReading {
 		d.readTime = now
@@ -28,7 +34,21 @@ func (d *diskLimit) recordTick(now time.Duration, isReading bool, requestWait ti
 	if isReading && requestWait >= minRequestWait {
 		d.readingShare += 1.0 / readingTickCount
 	}
-	d.isLimiting = d.readingShare >= minReadingShare || d.isLimiting && now-d.readTime < diskLimitHold
+	if d.readingShare >= minReadingShare || d.receiverCount > 0 && now-d.readTime < diskLimitHold {
+		d.receiverCount = max(d.receiverCount, receiverCount)
+	} else {
+		d.receiverCount = 0
+	}
+}
+
+func (s *sender) countReceivers() int {
+	var peers []ids.Node
+	for _, stream := range s.streams {
+		if !slices.Contains(peers, stream.peer) {
+			peers = append(peers, stream.peer)
+		}
+	}
+	return len(peers)
 }
 
 // getLongestWait returns the age of the oldest unanswered request.
@@ -41,5 +61,5 @@ func (s *sender) getLongestWait(now time.Duration) (longest time.Duration) {
 	return longest
 }
 
-// IsLimitedByDisk reports that this node serves a backfill that has waited for its disk.
-func (e *Engine) IsLimitedByDisk() bool { return e.sender.diskLimit.isLimiting }
+// CountWaitingReceivers returns how many peers this node serves in a backfill that has waited for its disk.
+func (e *Engine) CountWaitingReceivers() int { return e.sender.diskLimit.receiverCount }

@@ -22,8 +22,8 @@ func TestSourceIsLimitedByItsDiskOnlyIfTheReceiverIsFaster(t *testing.T) {
 		}
 		c.clock.RunFor(time.Second)
 		require.True(t, source.engine.IsSending())
-		require.Equal(t, isReceiverFast, source.engine.IsLimitedByDisk())
+		require.Equal(t, isReceiverFast, source.engine.CountWaitingReceivers() == 1)
 		c.runUntilIdle()
-		require.False(t, source.engine.IsLimitedByDisk())
+		require.Zero(t, source.engine.CountWaitingReceivers())
 	}
 }

@@ -148,7 +148,7 @@ func (s *sender) sendRefusal(peer ids.Node, group ids.Group, streamID uint64) (i
 }
 
 func (s *sender) handleTick(now time.Duration) {
-	s.diskLimit.recordTick(now, len(s.pendingReads) > 0, s.getLongestWait(now))
+	s.diskLimit.recordTick(now, len(s.pendingReads) > 0, s.getLongestWait(now), s.countReceivers())
 	s.releaseExternalReplies(func(reply externalReply) bool { return now > reply.deadline })
 	s.unsent = slices.DeleteFunc(s.unsent, func(entry unsentBlocks) bool { return now > entry.expiryTime })
 	for _, stream := range s.streams {

@@ -18,8 +18,6 @@ const (
 	surveyInterval = 100 * time.Millisecond
 	// minBacklogDuration is how long a backlog of the flush must last to show a lack of bandwidth.
 	minBacklogDuration = 500 * time.Millisecond
-	// maxBackfillReferenceFactor times Limits.WALLimitBytes of references may be created for the sake of a backfill.
-	maxBackfillReferenceFactor = 8
 	// retryDelay follows a failure to retain or delete files, or to materialize references.
 	retryDelay = time.Second
 	// failureDelay follows an I/O error of a job.
@@ -37,7 +35,8 @@ type Manager struct {
 	resumeTime time.Duration // of the retention of files, after an error
 	survey     survey        // the latest
 
-	backlogStartTime time.Duration // 0 while the flush has no backlog
+	isBackfillWaiting bool          // as of the latest survey
+	backlogStartTime  time.Duration // 0 while the flush has no backlog
 
 	releasedFiles []int // sorted; some store or queued write may refer to them
 	unusedFiles   []int // wait for their deletion
@@ -91,12 +90,6 @@ func (m *Manager) checkFlushBehind() bool {
 	return m.Now()-m.backlogStartTime >= minBacklogDuration
 }
 
-// isBackfillWaiting reports that a backfill would get the disk time of the flush. That backfill reads none of the
-// references, which are newer than its gaps. Their size is bounded, because a series of moves can last for hours.
-func (m *Manager) isBackfillWaiting() bool {
-	return m.CatchUp.IsLimitedByDisk() && m.survey.referencedBytes < maxBackfillReferenceFactor*m.Limits.WALLimitBytes
-}
-
 // TickDeferral starts or ends the deferral, and the background work that follows from it.
 func (m *Manager) TickDeferral() {
 	if m.IsStopped() {
@@ -104,6 +97,7 @@ func (m *Manager) TickDeferral() {
 	}
 	if m.IsDue(surveyInterval, 0) {
 		m.survey = m.surveyStores()
+		m.isBackfillWaiting = m.checkBackfillWaiting()
 		m.queueUnusedFiles()
 		m.deleteNextFile()
 		m.Scheduler.SetPressure(iosched.DeferredRead, m.getJobPressure())
@@ -117,9 +111,10 @@ func (m *Manager) TickDeferral() {
 	}
 	m.policy.addSample(m.Now(), sample{
 		walBytes: m.Scheduler.GetStatus().WALUsage.WrittenBytes, flush: m.Flusher.GetOutput(),
-		diskBytesPerSecond: m.Load.Device.BytesPerSecond, hasBacklog: m.checkFlushBehind() || m.Load.IsSaturated() || m.isBackfillWaiting(),
+		diskBytesPerSecond: m.Load.Device.BytesPerSecond, hasBacklog: m.checkFlushBehind() || m.Load.IsSaturated(),
+		isBackfillWaiting: m.isBackfillWaiting,
 	})
-	isNeeded := m.policy.isDeferring
+	isNeeded := m.policy.isDeferring || m.policy.isServingBackfill
 	if m.Config.Experiments.AlternateDeferral {
 		isNeeded = (m.Now()-m.GetStartTime())%alternationPeriod < alternationPeriod*3/4
 	}

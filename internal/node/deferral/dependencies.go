@@ -39,7 +39,7 @@ type Scheduler interface {
 
 // CatchUp is implemented by catchup.Engine.
 type CatchUp interface {
-	IsLimitedByDisk() bool
+	CountWaitingReceivers() int
 }
 
 // Directory is implemented by datadir.Directory.

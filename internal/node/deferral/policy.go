@@ -17,11 +17,13 @@ const (
 	minHold   = time.Second
 	// Up to maxTrialDemand it ends after a hold that grows by holdFactor each time that a backlog returns within
 	// trialDuration. Above, it lasts.
-	maxTrialDemand = 0.8
+	maxTrialDemand = 1
 	firstHold      = 4 * time.Second
 	maxHold        = 256 * time.Second
 	holdFactor     = 8
 	trialDuration  = 10 * time.Second
+
+	maxBandwidthError = 1.5
 
 	// The rates follow an increase quickly, so that a burst is deferred from its start.
 	rateRisePeriod = 200 * time.Millisecond
@@ -34,20 +36,24 @@ type sample struct {
 	flush    flush.Output
 	// diskBytesPerSecond is load.Device.BytesPerSecond.
 	diskBytesPerSecond float64
-	// hasBacklog means that appends wait for admission, batches for their segments, or a backfill for reads.
-	hasBacklog bool
+	// hasBacklog means that appends wait for admission, or batches for their segments.
+	hasBacklog        bool
+	isBackfillWaiting bool
 }
 
 // policy defers the flush only while work piles up because the disk also writes live records twice. References cost
 // three to seven times their size in later reads, so slow writes alone, which any background work causes, are no reason.
 type policy struct {
 	walRate, flushRate, incompressibleRate load.RateMeter
-	// diskRate does not fall during a deferral. The small reads of references lower the measured bandwidth, so a deferral
-	// would otherwise prolong itself.
+	// diskRate stays up to maxBandwidthError above the measured bandwidth during a deferral. The small reads of references
+	// lower that, so a deferral would otherwise prolong itself.
 	diskRate float64
 
+	// isServingBackfill is a second reason to defer, which ends with the backfill.
+	isServingBackfill bool
+
 	isDeferring bool
-	backlogTime time.Duration // of the latest backlog during a deferral
+	backlogTime time.Duration // of the latest backlog or excessive demand during a deferral
 	hold        time.Duration
 	trialExpiry time.Duration
 }
@@ -56,22 +62,24 @@ func (p *policy) addSample(now time.Duration, current sample) {
 	p.walRate.UpdateOverPeriods(now, current.walBytes, rateRisePeriod, rateFallPeriod)
 	p.flushRate.UpdateOverPeriods(now, current.flush.TotalBytes, rateFallPeriod, rateFallPeriod)
 	p.incompressibleRate.UpdateOverPeriods(now, current.flush.IncompressibleBytes, rateFallPeriod, rateFallPeriod)
-	if !p.isDeferring || current.diskBytesPerSecond > p.diskRate {
+	if !p.isDeferring && !p.isServingBackfill || current.diskBytesPerSecond > p.diskRate {
 		p.diskRate = current.diskBytesPerSecond
 	}
+	p.diskRate = min(p.diskRate, maxBandwidthError*current.diskBytesPerSecond)
 	demand := 2 * p.walRate.PerSecond / max(p.diskRate, 1)
 	// A flush that compresses well takes little of the disk, and saves space and backfill bytes at once.
-	isIncompressible := 2*p.incompressibleRate.PerSecond > p.flushRate.PerSecond
+	isFlushCostly := 2*p.incompressibleRate.PerSecond > p.flushRate.PerSecond && demand >= minStartDemand
+	p.isServingBackfill = current.isBackfillWaiting && (p.isServingBackfill || isFlushCostly)
 	switch calmTime := now - p.backlogTime; {
 	case !p.isDeferring:
-		if current.hasBacklog && isIncompressible && demand >= minStartDemand {
+		if current.hasBacklog && isFlushCostly {
 			p.startDeferral(now)
 		}
-	case current.hasBacklog: // the rate of the WAL understates the load
+	case current.hasBacklog || demand >= maxTrialDemand: // with a backlog, the rate of the WAL understates the load
 		p.backlogTime = now
 	case calmTime >= minHold && demand < fitDemand:
 		p.isDeferring = false
-	case calmTime >= p.hold && demand < maxTrialDemand:
+	case calmTime >= p.hold:
 		p.isDeferring, p.trialExpiry = false, now+trialDuration
 	}
 }

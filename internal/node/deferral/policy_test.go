@@ -59,7 +59,7 @@ func TestDeferralEndsSoonAfterABurst(t *testing.T) {
 func TestNoTrialWhileTheLoadNeedsTheDeferral(t *testing.T) {
 	var m diskModel
 	require.Less(t, m.runLoad(70, time.Hour), time.Second)
-	m.runLoad(38, firstHold+time.Second)
+	m.runLoad(45, firstHold+time.Second)
 	require.False(t, m.isDeferring, "a trial finds that the load fits twice")
 }
 
@@ -84,6 +84,18 @@ func TestBacklogOfAnotherCauseStartsNoDeferral(t *testing.T) {
 	m = diskModel{isCompressible: true}
 	m.runLoad(150, time.Minute)
 	require.False(t, m.isDeferring)
+}
+
+func TestDeferralForABackfillEndsWithIt(t *testing.T) {
+	var m diskModel
+	m.isBackfillWaiting = true
+	m.runLoad(10, time.Second)
+	require.False(t, m.isServingBackfill, "the flush takes little of the disk")
+	m.runLoad(45, time.Second)
+	require.True(t, m.isServingBackfill)
+	m.isBackfillWaiting = false
+	m.runLoad(45, sampleInterval)
+	require.False(t, m.isServingBackfill || m.isDeferring)
 }
 
 func TestOneLongWriteStartsNoDeferral(t *testing.T) {
