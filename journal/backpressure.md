@@ -95,3 +95,11 @@ An ideal queue ends the burst at 43 s, so the goal is 60 s. In virtual time the 
   At that cost the goal needs writes of about 1 MB, and so a commit latency of 200 ms: it excludes a quiet p99 of 100 ms.
 - While the flush writes 0.5 to 1.3 MB/s in small pieces, the WAL falls to 5 to 7 MB/s.
 - Leaders that share disks still get unequal rates, 1,000 against 3,000 appends/s, so one of them drains last.
+
+Other single runs after those changes:
+
+| Workload | Result |
+|---|---|
+| 667 producers, 666 groups, a burst of 15 s | Drained at 61 s, where an ideal queue ends at 40 s |
+| 1,000 producers beside 900 idle groups | The worst window had a p99 of 499 ms. No producer is evicted at this size |
+| Records of 8 KB at 47% of the disks, on 12 cores | p99 of 29 to 38 ms, but 434 ms at the step of the load, and 69 ms under 7% CPU steal; 20 leader changes, whose cause was not examined |
