@@ -21,6 +21,7 @@ bandwidth. It charges nothing for syncs, or for the replay of the WAL, which tak
 | The scheduler of device time, the new deferral rule, split gaps | 1.45 | 1.76 | 1.98 | 1.13 | 1.39 |
 | The bypass lasts to the end, and on any network | 1.45 | 1.71 | 1.86 | | 1.11 |
 | Sources defer while they limit the backfill | 1.33 | 1.24 | 1.61 | | |
+| Entries are held for 125 ms instead of 75 | 1.20 | 1.25 | 1.58 | | |
 
 The worst 5 s p99 was 22 to 43 ms in all of them.
 
@@ -58,6 +59,10 @@ Skipped bytes no longer count as WAL bytes, so only memory, or an age of 30 s, m
 The bypass was off on networks with a round trip of over 7 ms. With it, the lab's slow profile takes 14.3 s instead of 15.1, and 20.0 instead of 25.6 with
 compaction. The p99 rises by 0 to 2 ms. The rule is deleted.
 
+An entry that was not known to be committed after 75 ms made its replica save promptly for a second. But the news of a commit takes up to 70 ms, so that happened
+at ordinary latencies: one such replica caused 45 syncs, and on a busy host a third of the live bytes reached the WAL. The hold is now 125 ms. Commits wait that long
+after a second failure.
+
 **The end.** Each replica keeps up to a block in memory, 25 to 50 MB in all, and wrote it when the bypass ended. That displaced the last 13 MB of
 the backfill for 2 s, with idle sources. These remainders now shrink with the backfill. It gained only 0 to 6%, less than expected, because the receiver's work is the same.
 
@@ -74,7 +79,7 @@ live records twice. From a live load of a fifth of the bandwidth, that leaves to
 |---|---|
 | Nothing | 1.45, 1.73 and 1.94 times the roofline |
 | Postpone the flush, with the batches in memory | The WAL grows to hundreds of MB, and a rolling restart replays it next. Not built |
-| **Defer the flush while reads of a backfill are pending 80% of the time** | Chosen: 1.33, 1.24 and 1.61 |
+| **Defer the flush while the requests of a backfill queue for the disk** | Chosen: 1.33, 1.24 and 1.61 |
 
 The backfill reads none of those references, which are newer than its gaps. The price is 2.2 bytes of later I/O per deferred byte, slower compaction
 meanwhile, and 4 ms of p99 in the compacted scenario. A receiver that crashes during its catch-up does read them.
@@ -82,11 +87,43 @@ meanwhile, and 4 ms of p99 in the compacted scenario. A receiver that crashes du
 **Wrong guesses.** The measured bandwidth falls while references are read, so the first version prolonged its own deferral on a real device.
 The second used the highest bandwidth of the last minutes, and never deferred after an unthrottled preload. It is now held only during a deferral.
 
+Pending reads alone also made five sources defer for one receiver, which was the limit. A threshold on the requested bytes missed slow disks with small gaps. The wait of
+the oldest request, 200 ms, still fired in the first burst of a catch-up, and that deferral then lasted: in the first run below, sources read 14 MB/s to send 5.
+A source now also needs at most 2.5 sources per receiver among its groups' members, and stops when the backfill does.
+
+## Retention
+
+Two costs grew with the number of groups at their `retention.bytes`, and made a generated scenario with 679 groups on disks of 13 MiB/s fail appends.
+The figures are for 10 s of 60 groups, 100 producers and 15 MB of live records, in `TestRetentionOfManyGroupsCostsLittleDiskTime`.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| A leader read a span of each group in each second, to find a block boundary | It skips an unchanged store, and uses the index alone beyond two searches a second | 29 MB read | 2.7 MB |
+| Each new log start passed a remembered batch, so each replica saved its producers and synced | Only once the log start or compaction point passes the saved snapshot | 545 shared syncs, 17.7 MB written | 231, 16.2 MB |
+
 ## One large gap
 
 One group ran at one source's spare bandwidth: 31 of the 52 MB/s that the receiver could take. Its backfill is now split in two whenever a source is idle, the
 stream waits for its own, and over 0.6 s remain. The source names the offset, because a block boundary never divides a batch. A source that finishes takes half of
 another part. The first version also gave half to a source that had just stalled, so it now needs speeds within a factor of two.
+
+## Real processes
+
+A 32-vCPU AMD EPYC virtual machine, with the harness and workloads of the diagnosis. These are single runs without an alternating baseline. The first two
+ran at the same time, and the lab's seeds four at a time, at the commit "Detect a limiting source by the wait of its requests".
+
+| Workload | Before | After | Worst p99 during the catch-up, ms |
+|---|---|---|---|
+| `network_card_replacement`, ended at 160 s | Never in step | 33 s after node 4's start, 1.65 times the roofline | 83 |
+| `catch_up_from_deferred_flush`, ended at 85 s | Not measured here | 16 s | 92, and 62 before it |
+| Lab seed 8: retention, 679 groups, a rack | 5.4 times, with failed appends | 2.4 times | 60 |
+| Lab seed 12: a wiped node, 1,098 groups | Not in 2 minutes | 1.55 times | 57 |
+| Lab seed 13: a crash during the catch-up | 2.5 times | 1.63 times | 43 |
+| 2.5 GB on unthrottled tmpfs, three runs | 4.4, 4.5 s | 2.1, 2.1, 2.2 s | 17, 23, 23 |
+
+**The goal of 2 GB/s is missed:** the mean is 1.2 GB/s, and the plateau 1.6 to 1.8. The first half second, with the process's start, moves only 0.24 GB. In a profile
+on a busier host, the kernel took 61% of the receiver's processor time, most of it to allocate tmpfs pages. The copy into an aligned buffer took 9%, clearing new frames 8%,
+and the two checksums 7%. Writes now always use a pooled buffer. Recycling frames could save about a tenth, and was not built.
 
 ## Not done
 
