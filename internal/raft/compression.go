@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
@@ -28,6 +29,14 @@ type compressedData struct {
 	encoded []byte
 	// dictionary is nil in a decoded entry that came without one, until expandEntries.
 	dictionary *delta.Dictionary
+	isColumnar bool // see columnar_entry.go; such an encoding has no dictionary
+}
+
+// releaseFrame drops an encoding that aliases the buffer from which it was decoded.
+func (c *compressedData) releaseFrame() {
+	if !c.isColumnar {
+		*c = compressedData{}
+	}
 }
 
 // dictionaries is a replica's end of its streams of entries.
@@ -55,13 +64,20 @@ func (s *savedDictionary) addCopy(dictionary *delta.Dictionary, sequence uint64)
 	return true
 }
 
-// PrepareDraft does most of the work of ProposeCompressed. Any goroutine may call it.
-func (g *Group) PrepareDraft(data []byte) delta.Draft { return g.compressor.PrepareDraft(data) }
+// PrepareDraft starts most of the work of ProposeCompressed; see Draft.Wait. Any goroutine may call it. It may block
+// for data of MinColumnarBytes or more.
+func (g *Group) PrepareDraft(data []byte) Draft {
+	return Draft{g.compressor.PrepareDraft(data), g.drafter.startDraft(data)}
+}
 
 // ProposeCompressed is Propose for an entry that may be stored and sent compressed, which needs cluster version 3.
 // Its data may become part of the dictionary of later entries.
-func (g *Group) ProposeCompressed(entry Entry, draft delta.Draft) uint64 {
-	entry.compressed.encoded, entry.compressed.dictionary = g.compressor.Compress(entry.Data, draft)
+func (g *Group) ProposeCompressed(entry Entry, draft Draft) uint64 {
+	if encoded := g.drafter.encodeEntry(entry.Data, draft.columnar); encoded != nil {
+		entry.compressed = compressedData{encoded: encoded, isColumnar: true}
+	} else {
+		entry.compressed.encoded, entry.compressed.dictionary = g.compressor.Compress(entry.Data, draft.delta)
+	}
 	g.dictionaries.lastUse = g.host.Now()
 	return g.Propose(entry)
 }
@@ -83,11 +99,19 @@ func (g *Group) expireDictionaries(now time.Duration) {
 }
 
 // expandEntries sets the data of decoded entries, and returns the longest prefix for which that is possible within
-// maxBytes.
+// maxBytes. A first entry with the columnar codec may exceed that.
 func (d *dictionaries) expandEntries(entries []Entry, maxBytes int) []Entry {
 	for i := range entries {
 		compressed := &entries[i].compressed
 		if compressed.encoded == nil {
+			continue
+		}
+		if compressed.isColumnar {
+			data, err := decodeColumnarEntry(compressed.encoded)
+			if maxBytes -= len(data); err != nil || maxBytes < 0 && i > 0 {
+				return entries[:i]
+			}
+			entries[i].Data, compressed.encoded = data, bytes.Clone(compressed.encoded) // it outlives the frame
 			continue
 		}
 		if compressed.dictionary != nil {

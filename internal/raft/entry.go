@@ -24,6 +24,10 @@ const (
 	isCompressed   EntryKind = 0x40
 	hasDictionary  EntryKind = 0x20
 
+	// The two bits of codecMask select the encoding of the data. columnarCodec exists from cluster version 5 on.
+	codecMask     = isCompressed | hasDictionary
+	columnarCodec = hasDictionary
+
 	entryFlags = hasFingerprint | isCompressed | hasDictionary
 )
 
@@ -84,7 +88,9 @@ func (e *Entry) encode(w *wire.Writer, includesDictionary bool) {
 	}
 	w.PutInt(e.Time)
 	w.PutUint(e.Owner)
-	if e.compressed.encoded != nil {
+	if e.compressed.isColumnar {
+		w.Buffer[kindIndex] |= byte(columnarCodec)
+	} else if e.compressed.encoded != nil {
 		w.Buffer[kindIndex] |= byte(isCompressed)
 	}
 	if includesDictionary {
@@ -105,9 +111,15 @@ func decodeEntries(r *wire.Reader, previousIndex uint64, entries []Entry) []Entr
 			entry.Fingerprint = r.GetUint()
 		}
 		entry.Time, entry.Owner = r.GetInt(), r.GetUint()
-		if flags&isCompressed == 0 {
+		switch flags & codecMask {
+		case 0:
 			entry.Data = r.GetBytes()
-		} else {
+		case columnarCodec:
+			entry.compressed = compressedData{encoded: r.GetBytes(), isColumnar: true}
+			if len(entry.compressed.encoded) == 0 {
+				r.Fail()
+			}
+		default:
 			if flags&hasDictionary != 0 {
 				entry.compressed.dictionary = delta.NewDictionary(r.GetBytes())
 			}

@@ -173,6 +173,7 @@ type Group struct {
 	deferred       []deferredMessage
 	dictionaries   dictionaries
 	compressor     delta.Compressor // empty except in the Leader role
+	drafter        columnarDrafter
 
 	// See needsPreviousTerms.
 	lastSavedTerm, termStartSequence uint64

@@ -70,10 +70,10 @@ func (g *Group) saveEntry(w *wire.Writer, entry *Entry) {
 		entry.Saved.End = w.GetPosition()
 		return
 	}
-	entry.encode(w, g.dictionaries.saved.addCopy(entry.compressed.dictionary, g.host.GetOpenSequence()))
+	entry.encode(w, !entry.compressed.isColumnar && g.dictionaries.saved.addCopy(entry.compressed.dictionary, g.host.GetOpenSequence()))
 	g.host.AddOmittedBytes(max(0, len(entry.Data)-entry.GetStoredBytes()))
 	if g.role != Leader {
-		entry.compressed = compressedData{} // releases the frame
+		entry.compressed.releaseFrame()
 	}
 }
 
@@ -115,7 +115,7 @@ func (g *Group) replaySuffix(r *wire.Reader) error {
 		g.truncateFrom(previousIndex + 1)
 	}
 	for _, entry := range entries {
-		entry.compressed = compressedData{} // releases the payload
+		entry.compressed.releaseFrame()
 		g.appendEntry(entry)
 	}
 	g.commitThrough(commit)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pacelog/internal/batch"
-	"pacelog/internal/delta"
 	"pacelog/internal/raft"
 	"pacelog/internal/version"
 )
@@ -39,7 +38,7 @@ func (f CompleterFunc) Complete(outcome Outcome) { f(outcome) }
 type Proposal struct {
 	Batch       batch.Batch
 	Fingerprint batch.Fingerprints
-	Draft       delta.Draft // from PrepareDraft, or zero
+	Draft       raft.Draft // from PrepareDraft, or zero
 	Named       *NamedProducer
 	Owner       uint64
 	GroupCount  int // as in NamedProducer, if Named is nil
@@ -153,7 +152,7 @@ func classifyUnproposed(outcome Outcome, isPending bool) Deduplication {
 }
 
 // PrepareDraft compresses a batch for its proposal. Any goroutine may call it.
-func (r *Replica) PrepareDraft(data batch.Batch) delta.Draft { return r.consensus.PrepareDraft(data) }
+func (r *Replica) PrepareDraft(data batch.Batch) raft.Draft { return r.consensus.PrepareDraft(data) }
 
 // Propose assigns the offsets of a NewBatch and adds it to the log. p.Completer gets the outcome later.
 func (r *Replica) Propose(p *Proposal, checked *Deduplication) {
@@ -170,6 +169,9 @@ func (r *Replica) Propose(p *Proposal, checked *Deduplication) {
 	var index uint64
 	// The catalog is small, and mixes the secrets of all users.
 	if r.proposedClusterVersion >= version.Cluster3 && r.host.CanFillDisk() {
+		if r.proposedClusterVersion >= version.Cluster5 {
+			r.consensus.AllowColumnar()
+		}
 		index = r.consensus.ProposeCompressed(entry, p.Draft)
 	} else {
 		index = r.consensus.Propose(entry)

@@ -134,6 +134,7 @@ func (r *Replica) TakeUnflushed(maxBytes int, maxSequence uint64) []segment.Batc
 			taken = append(taken, current.Batch)
 			size += len(current.Data)
 		}
+		current.Columnar = nil // the cache's budget does not count it
 	}
 	return taken
 }

@@ -161,7 +161,9 @@ func (r *Replica) applyBatch(entry *raft.Entry) {
 	if data.IsTransactional() {
 		r.state.applyTransactionalBatch(data)
 	}
-	r.recent.add(segment.Batch{Data: data, AppendTime: entry.Time, DigestBefore: r.state.Digest, Location: getBatchLocation(entry)})
+	r.recent.add(segment.Batch{
+		Data: data, AppendTime: entry.Time, DigestBefore: r.state.Digest, Location: getBatchLocation(entry), Columnar: entry.GetColumnar(),
+	})
 	r.markIfOptional(entry.Index)
 	r.state.NextOffset, r.state.Digest = data.GetNextOffset(), data.ExtendDigest(r.state.Digest)
 }

@@ -5,13 +5,13 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
-	"pacelog/internal/delta"
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
 	"pacelog/internal/node/admission"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/routing"
+	"pacelog/internal/raft"
 	"pacelog/internal/version"
 )
 
@@ -49,7 +49,7 @@ type Peers interface {
 
 // Groups is implemented by group.Table.
 type Groups interface {
-	PrepareDraft(id ids.Group, data batch.Batch) delta.Draft
+	PrepareDraft(id ids.Group, data batch.Batch) raft.Draft
 	FindGroup(id ids.Group) *group.Group
 	GetMissingGroupError(id ids.Group) error
 	GetShard(id ids.Group) *group.Shard

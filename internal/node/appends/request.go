@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"pacelog/internal/batch"
-	"pacelog/internal/delta"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/admission"
 	"pacelog/internal/node/group"
+	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 )
 
@@ -51,7 +51,7 @@ type Request struct {
 
 	service                 *Service
 	group                   *group.Group
-	draft                   delta.Draft
+	draft                   raft.Draft
 	arrivalTime             time.Duration
 	firstAttemptTime        time.Duration // of an earlier append that has expired in the queue, or 0
 	retryDelay              time.Duration

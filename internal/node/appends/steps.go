@@ -26,12 +26,17 @@ const (
 	maxWaiters = 1 << 18
 )
 
-// Append admits requests in order. The slice may be reused once Append returns.
+// Append admits requests in order. The slice may be reused once Append returns. It compresses their batches first, and may
+// block for a client's batch of raft.MinColumnarBytes or more.
 func (s *Service) Append(requests ...*Request) {
 	for _, request := range requests {
-		if request.Producer == nil { // otherwise the entry is more than the batch
+		// A named producer's entry is more than its batch. A coordinator, which sets RequiredTerm, may be on the loop.
+		if request.Producer == nil && (request.RequiredTerm == 0 || len(request.Batch) < raft.MinColumnarBytes) {
 			request.draft = s.Groups.PrepareDraft(request.Group, request.Batch)
 		}
+	}
+	for _, request := range requests {
+		request.draft.Wait()
 	}
 	if len(requests) == 1 {
 		request := requests[0]

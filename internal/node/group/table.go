@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"pacelog/internal/batch"
-	"pacelog/internal/delta"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/walwriter"
+	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 )
 
@@ -35,11 +35,11 @@ func (t *Table) DecodeGroup(base walwriter.Record) (*Group, error) {
 func (t *Table) FindGroup(id ids.Group) *Group { return t.groups[id] }
 
 // PrepareDraft is that of the group's replica, if there is one. Any goroutine may call it.
-func (t *Table) PrepareDraft(id ids.Group, data batch.Batch) delta.Draft {
+func (t *Table) PrepareDraft(id ids.Group, data batch.Batch) raft.Draft {
 	if found, isFound := t.published.Load(id); isFound {
 		return found.(*replica.Replica).PrepareDraft(data)
 	}
-	return delta.Draft{}
+	return raft.Draft{}
 }
 
 // UnregisterGroup leaves earlier results of ListGroups intact, so it may be called while iterating over one.

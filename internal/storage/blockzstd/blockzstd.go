@@ -39,8 +39,8 @@ var decoderPool = sync.Pool{New: func() any {
 	return decoder
 }}
 
-// isHighEntropy estimates the byte entropy of raw from evenly spaced samples.
-func isHighEntropy(raw []byte) bool {
+// IsHighEntropy estimates the byte entropy of raw from evenly spaced samples.
+func IsHighEntropy(raw []byte) bool {
 	var counts [256]uint16
 	stride, sampleCount := len(raw)/entropySampleCount|1, 0
 	for position := 0; position < len(raw); position += stride {
@@ -59,7 +59,7 @@ func isHighEntropy(raw []byte) bool {
 
 // AppendCompressed appends the zstd form of raw to destination and reports whether that is worth storing.
 func AppendCompressed(destination, raw []byte) ([]byte, bool) {
-	if len(raw) < minCompressedInputBytes || isHighEntropy(raw) {
+	if len(raw) < minCompressedInputBytes || IsHighEntropy(raw) {
 		return destination, false
 	}
 	encoder := encoderPool.Get().(*zstd.Encoder)

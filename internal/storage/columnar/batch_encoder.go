@@ -67,7 +67,10 @@ func (e *encoder) parseRecords(content span) bool {
 
 // addBatches fills the columns, and returns how many bytes of raw they cover.
 func (e *encoder) addBatches(raw []byte, limit Limit) (int, error) {
-	e.raw = slices.Grow(raw, inputPaddingBytes)
+	if e.raw = raw; cap(raw)-len(raw) < inputPaddingBytes {
+		e.padded = append(slices.Grow(e.padded[:0], len(raw)+inputPaddingBytes), raw...)
+		e.raw = e.padded
+	}
 	e.dictionary.reset(len(raw))
 	for index := range fixedFieldCount {
 		e.addField(fieldType{kind: getFixedKind(index)}, 1)
@@ -114,7 +117,7 @@ func (e *encoder) addBatch(current batch.Batch, position int) {
 	e.context = 0
 	mask := uint64(0)
 	for index := range actual {
-		if residual := actual[index] - e.predictor.expected[index]; residual != 0 {
+		if residual := actual[index] - e.predictor.expected[index]; residual != 0 || e.findHeadSlot(index) >= 0 {
 			mask |= 1 << index
 			e.addInteger(fieldFirstResidual+index, residual)
 		}

@@ -18,6 +18,8 @@ import (
 	"sync"
 
 	"github.com/zeebo/xxh3"
+
+	"pacelog/internal/buffers"
 )
 
 const (
@@ -57,29 +59,38 @@ type Limit struct {
 // AppendEncoded appends the encoding of the concatenated batches raw[:rawBytes] to destination. It succeeds only
 // after it has decoded the result and compared it with them. Equal inputs have equal encodings.
 func AppendEncoded(destination, raw []byte, limit Limit) (result []byte, rawBytes int, err error) {
-	if len(raw) > MaxRawBytes {
-		return nil, 0, fmt.Errorf("%w: size is %d bytes, limit %d", ErrUnsupported, len(raw), MaxRawBytes)
-	}
-	// Every replica encodes the same committed batches, again after each restart, so a panic would stop them all.
-	defer func() {
-		if cause := recover(); cause != nil {
-			result, rawBytes, err = nil, 0, fmt.Errorf("%w: panic: %v", ErrVerification, cause)
+	err = useEncoder(raw, func(e *encoder) (err error) {
+		if rawBytes, err = e.addBatches(raw, limit); err == nil {
+			result, err = e.appendBody(destination, rawBytes)
 		}
-	}()
-	e := encoderPool.Get().(*encoder)
-	if rawBytes, err = e.addBatches(raw, limit); err == nil {
-		result, err = e.appendBody(destination, rawBytes)
-	}
-	if err == nil {
-		err = e.verifyEncoding(result[len(destination):], raw[:rawBytes])
-	}
-	if e.reset() <= maxPooledCount {
-		encoderPool.Put(e)
-	}
+		if err != nil {
+			return err
+		}
+		return e.verifyEncoding(result[len(destination):], raw[:rawBytes])
+	})
 	if err != nil {
 		return nil, 0, err
 	}
 	return binary.LittleEndian.AppendUint64(result, xxh3.Hash(raw[:rawBytes])), rawBytes, nil
+}
+
+// useEncoder calls encode with an empty encoder, unless raw is too large for one.
+func useEncoder(raw []byte, encode func(*encoder) error) (err error) {
+	if len(raw) > MaxRawBytes {
+		return fmt.Errorf("%w: size is %d bytes, limit %d", ErrUnsupported, len(raw), MaxRawBytes)
+	}
+	// Every replica encodes the same committed batches, again after each restart, so a panic would stop them all.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: panic: %v", ErrVerification, cause)
+		}
+	}()
+	e := encoderPool.Get().(*encoder)
+	err = encode(e)
+	if e.reset() <= maxPooledCount {
+		encoderPool.Put(e)
+	}
+	return err
 }
 
 func (e *encoder) verifyEncoding(body, raw []byte) (err error) {
@@ -112,7 +123,7 @@ func AppendDecoded(destination, encoded []byte, rawBytes int) ([]byte, error) {
 
 func appendDecodedBody(destination, body []byte, rawBytes int) ([]byte, error) {
 	start := len(destination)
-	destination = slices.Grow(destination, rawBytes+SlackBytes)
+	destination = buffers.Grow(destination, rawBytes+SlackBytes)
 	d := decoderPool.Get().(*decoder)
 	err := d.decode(destination[start:start+rawBytes+SlackBytes], body)
 	if d.reset() <= maxPooledCount {

@@ -109,6 +109,12 @@ type encoder struct {
 	literals   []byte // of folded edges
 	compressed []byte
 	decoded    []byte
+	padded     []byte // a copy of an input that lacks the capacity for inputPaddingBytes
+
+	// These serve NewDraft.
+	reservesHead bool
+	headSlots    headSlots
+	body         []byte
 }
 
 func newEncoder() *encoder { return &encoder{inference: newInference()} }
@@ -123,7 +129,7 @@ func (e *encoder) reset() (capacity int) {
 			capacity += cap(pooled.samples) + cap(pooled.choices)
 		}
 	}
-	e.raw, e.fields, e.text.Buffer = nil, e.fields[:0], e.text.Buffer[:0]
+	e.raw, e.fields, e.text.Buffer, e.reservesHead = nil, e.fields[:0], e.text.Buffer[:0], false
 	e.cursor, e.edgeCount, e.stepCount, e.lastCount, e.valueCount = bitCursor{}, 0, 0, 0, 0
 	e.inference.reset()
 	e.predictor.reset()
@@ -252,6 +258,10 @@ func putLink(w *wire.Writer, source, target *field) {
 }
 
 func (e *encoder) writeColumns(current *field) {
+	if slot := e.findHeadSlot(current.index - fieldFirstResidual); slot >= 0 {
+		e.headSlots[slot] = e.writeHeadSlot(current.samples)
+		return
+	}
 	switch current.kind {
 	case kindRoot, kindNested, kindText:
 	case kindString:

@@ -42,6 +42,7 @@ type Batch struct {
 	AppendTime   int64        // the leader's clock, in Unix milliseconds
 	DigestBefore uint64       // the log's running digest before Data; see batch.ExtendDigest
 	Location     wal.Location // where this process has saved Data unchanged, if it has
+	Columnar     []byte       // nil, or a verified columnar encoding of Data, which becomes a block
 }
 
 // Block is a checksummed, usually compressed run of batches, in the form that is both stored and sent.

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/buffers"
 	"pacelog/internal/storage/blockzstd"
 	"pacelog/internal/storage/columnar"
 )
@@ -37,12 +39,35 @@ func (o Options) fitsBlock(rawBytes, storedBytes int) bool {
 // EncodeBlocks packs batches, given in offset order, starting a new block at each discontinuity.
 func (o Options) EncodeBlocks(batches []Batch, compress bool) []Block {
 	o = o.applyDefaults()
-	codec, totalBytes := byte(codecRaw), 0
+	codec := byte(codecRaw)
 	if compress {
 		codec = o.getBestCodec()
 	}
+	var blocks []Block
+	for codec == codecColumnar {
+		index := slices.IndexFunc(batches, func(entry Batch) bool { return entry.Columnar != nil })
+		if index < 0 {
+			break
+		}
+		encoded := batches[index]
+		block := o.splitIntoParts(batches[index:index+1], len(encoded.Data))[0].attachPayload(encoded.Data, encoded.Columnar, codecColumnar)
+		blocks, batches = append(o.appendBlocks(blocks, batches[:index], codec), block), batches[index+1:]
+	}
+	return o.appendBlocks(blocks, batches, codec)
+}
+
+// appendBlocks appends blocks for batches, with bestCodec or an older one.
+func (o Options) appendBlocks(blocks []Block, batches []Batch, bestCodec byte) []Block {
+	if len(batches) == 0 {
+		return blocks
+	}
+	totalBytes := 0
 	for _, entry := range batches {
 		totalBytes += len(entry.Data)
+	}
+	parts := o.splitIntoParts(batches, totalBytes)
+	if bestCodec == codecRaw || isIncompressible(batches, totalBytes) {
+		return appendRawBlocks(blocks, parts, batches)
 	}
 	scratch := acquireBuffer(totalBytes)
 	defer scratch.release()
@@ -50,10 +75,24 @@ func (o Options) EncodeBlocks(batches []Batch, compress bool) []Block {
 	for _, entry := range batches {
 		raw = append(raw, entry.Data...)
 	}
-	var blocks []Block
-	for parts := o.splitIntoParts(batches, totalBytes); len(parts) > 0; {
-		block, partCount := o.encodeParts(parts, raw, codec)
+	for len(parts) > 0 {
+		block, partCount := o.encodeParts(parts, raw, bestCodec)
 		blocks, parts, raw = append(blocks, block), parts[partCount:], raw[block.RawBytes:]
+	}
+	return blocks
+}
+
+// appendRawBlocks appends a block for each of parts, into which it copies batches directly.
+func appendRawBlocks(blocks, parts []Block, batches []Batch) []Block {
+	for _, block := range parts {
+		block.maxTimestamp = noTimestamp
+		encoded := newEncoded(block.RawBytes)
+		for ; len(encoded) < blockHeaderBytes+block.RawBytes; batches = batches[1:] {
+			encoded = append(encoded, batches[0].Data...)
+			block.maxTimestamp = max(block.maxTimestamp, batches[0].Data.GetMaxTimestamp())
+		}
+		block.finishEncoded(encoded, codecRaw)
+		blocks = append(blocks, block)
 	}
 	return blocks
 }
@@ -154,12 +193,21 @@ func (b Block) attachPayload(raw, payload []byte, codec byte) Block {
 
 // encodePayload sets Encoded from the other fields.
 func (b *Block) encodePayload(payload []byte, codec byte) {
-	encoded := append(make([]byte, 0, blockHeaderBytes+len(payload)+checksumBytes), blockVersion, codec)
-	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(payload)))
-	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(b.RawBytes))
+	b.finishEncoded(append(newEncoded(len(payload)), payload...), codec)
+}
+
+// newEncoded returns room for a block's header, with the capacity for its payload and checksum.
+func newEncoded(payloadBytes int) []byte {
+	return buffers.NewUninitialized(blockHeaderBytes + payloadBytes + checksumBytes)[:blockHeaderBytes]
+}
+
+// finishEncoded sets Encoded from the other fields and from encoded, which is a result of newEncoded with the payload.
+func (b *Block) finishEncoded(encoded []byte, codec byte) {
+	header := append(encoded[:0], blockVersion, codec)
+	header = binary.LittleEndian.AppendUint32(header, uint32(len(encoded)-blockHeaderBytes))
+	header = binary.LittleEndian.AppendUint32(header, uint32(b.RawBytes))
 	for _, field := range [...]int64{b.Start, b.End, b.CompactionPoint, b.maxTimestamp, b.AppendTime, int64(b.digestBefore), int64(b.digestAfter)} {
-		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(field))
+		header = binary.LittleEndian.AppendUint64(header, uint64(field))
 	}
-	encoded = append(encoded, payload...)
 	b.Encoded = binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable))
 }

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/raft"
+	"pacelog/internal/version"
+)
+
+// largeBatchScenario has the memory for batches that the leader encodes as blocks.
+type largeBatchScenario struct {
+	*scenario
+	values []string
+}
+
+func newLargeBatchScenario(t *testing.T, clusterVersion version.Cluster) *largeBatchScenario {
+	c := newTestCluster()
+	c.memoryBytes = 256 << 20
+	for _, m := range c.members {
+		m.maxClusterVersion = clusterVersion
+	}
+	return &largeBatchScenario{scenario: newScenarioOn(t, c)}
+}
+
+func (s *largeBatchScenario) appendBatch(minBytes int) {
+	var records []batch.Record
+	for size := 0; size < minBytes; {
+		value := fmt.Sprintf(`{"sequence":%d,"message":"the trailer door is closed","speed":%d}`, len(s.values), len(s.values)*7919%130)
+		records, s.values, size = append(records, batch.Record{Value: []byte(value)}), append(s.values, value), size+len(value)
+	}
+	s.waitUntil("the group has a leader", func() bool { return s.findLeader() != nil })
+	s.awaitCall(func(done func(error)) {
+		s.findLeader().node.Append(&AppendRequest{
+			Group: testGroup, Batch: batch.Build(records), Timeout: time.Minute, Done: func(result AppendResult) { done(result.Err) },
+		})
+	})
+}
+
+func TestLargeBatchIsEncodedByItsLeaderFromVersion5On(t *testing.T) {
+	t.Parallel()
+	for _, clusterVersion := range []version.Cluster{version.Cluster4, version.Cluster5} {
+		s := newLargeBatchScenario(t, clusterVersion)
+		s.appendBatch(1)
+		s.appendBatch(raft.MinColumnarBytes)
+		s.runFor(100 * time.Millisecond)
+		for _, m := range s.members {
+			hasEncoding := false
+			for _, unflushed := range m.getGroup().TakeUnflushed(1<<30, 1<<62) {
+				hasEncoding = hasEncoding || unflushed.Columnar != nil
+			}
+			m.getGroup().RewindFlush()
+			require.Equal(t, clusterVersion == version.Cluster5, hasEncoding, "node %d at version %d", m.id, clusterVersion)
+		}
+		s.requireConvergence(s.values...)
+	}
+}
+
+func TestLargeBatchesSurviveReplayFailoverAndFlush(t *testing.T) {
+	t.Parallel()
+	s := newLargeBatchScenario(t, version.NewestCluster)
+	s.appendBatch(1)
+	s.appendBatch(raft.MinColumnarBytes)
+	s.cutPower(s.members...) // only the WALs have the batch
+	s.start(s.members...)
+	s.requireConvergence(s.values...)
+
+	leader := s.findLeader()
+	follower := s.members[slices.IndexFunc(s.members, func(m *testMember) bool { return m != leader })]
+	s.cutPower(follower)
+	for _, size := range []int{1, 700 << 10, 1000, raft.MinColumnarBytes} { // one exceeds two messages
+		s.appendBatch(size)
+	}
+	s.cutPower(leader)
+	s.start(follower) // it gets the encodings from a replica that has received them itself
+	for range 3 {
+		s.appendBatch(raft.MinColumnarBytes)
+	}
+	s.start(leader)
+	s.requireConvergence(s.values...)
+
+	for _, m := range s.members {
+		m.node.flusher.SyncEverything(m.getGroup())
+	}
+	s.runFor(time.Second)
+	s.cutPower(s.members...)
+	s.start(s.members...)
+	s.requireConvergence(s.values...)
+	for _, m := range s.members {
+		coverage := m.getGroup().GetCoverage()
+		require.Greater(t, coverage.RawBytes, 10*coverage.StoredBytes, "node %d", m.id)
+	}
+}
