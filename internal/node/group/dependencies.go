@@ -25,8 +25,6 @@ type Dependencies struct {
 // WAL is implemented by walwriter.Writer.
 type WAL interface {
 	RecordWriter
-	AddBaseBytes(byteCount int64)
-	AddStalledBytes(byteCount int64)
 	GetOpenPin() walwriter.Pin
 	GetOpenSequence() uint64
 	GetPosition() int64
@@ -38,7 +36,9 @@ type WAL interface {
 
 // RecordWriter is implemented by walwriter.Writer and walwriter.Part.
 type RecordWriter interface {
+	AddBaseBytes(byteCount int64)
 	AddOmittedBytes(byteCount int)
+	AddStalledBytes(byteCount int64)
 	AddSyncWaiter(waiter walwriter.SyncWaiter)
 	BeginRecord(kind byte, id uint64) *wire.Writer
 	EndRecord(isLazy bool) (size int)

@@ -38,6 +38,7 @@ func (t *Table) RunShards(run func(*Shard)) []*Shard {
 	t.scheduledShards, t.spareShards = t.spareShards[:0], shards
 	runShard := func(index int) {
 		s := shards[index]
+		s.writeSyncBases()
 		s.notifySyncWaiters()
 		run(s)
 		s.isScheduled = false

@@ -17,11 +17,12 @@ type Shard struct {
 	_     cpu.CacheLinePad
 	Index int
 
-	table       *Table
-	groups      []*Group
-	isScheduled bool
-	dirtyGroups []*Group
-	takenCount  int // of dirtyGroups
+	table          *Table
+	groups         []*Group
+	isScheduled    bool
+	dirtyGroups    []*Group
+	takenCount     int      // of dirtyGroups
+	syncBaseGroups []*Group // see SaveSyncBase
 	// syncWaiters are in the order of their sequences. The WAL knows only the shard, up to waitingSequence.
 	syncWaiters     []syncWaiter
 	waitingSequence uint64

@@ -6,6 +6,9 @@ import (
 	"pacelog/internal/wire"
 )
 
+// syncBaseWork is the work, in the units of Shard.AddWork, of a base with some tens of producers.
+const syncBaseWork = 16
+
 func (g *Group) WaitForSync() uint64 {
 	t := g.table
 	if g.waitingSequence != t.WAL.GetOpenSequence() {
@@ -26,8 +29,29 @@ func (g *Group) SaveBase() {
 }
 
 // SaveSyncBase writes the base that will release the earlier records once the batches committed so far are
-// durable in the store. A base written after the sync would copy all that arrived meanwhile.
+// durable in the store. A base written after the sync would copy all that arrived meanwhile. A busy node leaves it to
+// the shard, which writes it first in its next run, and so in the open WAL write.
 func (g *Group) SaveSyncBase() {
+	if !g.table.UsesShards || g.ID == ids.MetadataGroup {
+		g.writeSyncBase()
+		return
+	}
+	s := g.getShard()
+	s.syncBaseGroups = append(s.syncBaseGroups, g)
+	s.AddWork(syncBaseWork)
+}
+
+func (s *Shard) writeSyncBases() {
+	for _, g := range s.syncBaseGroups {
+		if !g.IsClosed {
+			g.writeSyncBase()
+		}
+	}
+	clear(s.syncBaseGroups)
+	s.syncBaseGroups = s.syncBaseGroups[:0]
+}
+
+func (g *Group) writeSyncBase() {
 	if g.basePin != (walwriter.Pin{}) {
 		return // the previous one is still pending
 	}
@@ -41,13 +65,13 @@ func (g *Group) BeginBase(hasBatches bool) *wire.Writer {
 	if hasBatches {
 		kind = walwriter.RecordBase
 	}
-	record := g.table.WAL.BeginRecord(kind, uint64(g.ID))
+	record := g.getShard().output.wal.BeginRecord(kind, uint64(g.ID))
 	record.PutUint(g.StoreID)
 	return record
 }
 
 // EndBase implements replica.BaseWriter.
-func (g *Group) EndBase() (recordBytes int) { return g.table.WAL.EndRecord(false) }
+func (g *Group) EndBase() (recordBytes int) { return g.getShard().output.wal.EndRecord(false) }
 
 func (g *Group) movePin(pin walwriter.Pin) {
 	// Random intervals keep the groups' segment syncs apart. New replicas start together, so theirs vary more.
@@ -60,12 +84,12 @@ func (g *Group) movePin(pin walwriter.Pin) {
 }
 
 func (g *Group) setBaseBytes(size int) {
-	g.table.WAL.AddBaseBytes(int64(size - g.baseBytes))
+	g.getShard().output.wal.AddBaseBytes(int64(size - g.baseBytes))
 	stalledBytes := 0
 	if size > 0 && g.baseBytes > 0 && g.baseCommitIndex == g.GetCommitIndex() {
 		stalledBytes = g.GetUncommittedBytes()
 	}
-	g.table.WAL.AddStalledBytes(int64(stalledBytes - g.stalledBytes))
+	g.getShard().output.wal.AddStalledBytes(int64(stalledBytes - g.stalledBytes))
 	g.baseBytes, g.stalledBytes, g.baseCommitIndex = size, stalledBytes, g.GetCommitIndex()
 }
 

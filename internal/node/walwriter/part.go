@@ -19,15 +19,16 @@ const (
 // Part collects records of the open write on one thread, between Writer.OpenPart and Finish. Its other methods
 // are those of Writer.
 type Part struct {
-	writer        *Writer
-	records       wire.Writer
-	recordStart   int
-	omittedBytes  int
-	reportedBytes int // its share of Writer.partBytes
-	offset        int // in the open write, from Finish on
-	isCopied      bool
-	isNeeded      bool
-	waiters       []SyncWaiter
+	writer                  *Writer
+	records                 wire.Writer
+	recordStart             int
+	omittedBytes            int
+	baseBytes, stalledBytes int64
+	reportedBytes           int // its share of Writer.partBytes
+	offset                  int // in the open write, from Finish on
+	isCopied                bool
+	isNeeded                bool
+	waiters                 []SyncWaiter
 }
 
 // OpenPart prepares p, which is new or merged. The writer takes no other record until all open parts are merged.
@@ -55,7 +56,9 @@ func (w *Writer) MergePart(p *Part) {
 	if !p.isCopied {
 		copy(w.open.Buffer[p.offset:], p.records.Buffer)
 	}
-	w.omitted.open += p.omittedBytes
+	w.AddOmittedBytes(p.omittedBytes)
+	w.AddBaseBytes(p.baseBytes)
+	w.AddStalledBytes(p.stalledBytes)
 	w.isNeeded = w.isNeeded || p.isNeeded
 	w.openWaiters.replicas = append(w.openWaiters.replicas, p.waiters...)
 	w.partBytes.Add(-int64(p.reportedBytes))
@@ -80,6 +83,10 @@ func (p *Part) EndRecord(isLazy bool) (size int) {
 }
 
 func (p *Part) AddOmittedBytes(byteCount int) { p.omittedBytes += byteCount }
+
+func (p *Part) AddBaseBytes(byteCount int64) { p.baseBytes += byteCount }
+
+func (p *Part) AddStalledBytes(byteCount int64) { p.stalledBytes += byteCount }
 
 func (p *Part) AddSyncWaiter(waiter SyncWaiter) { p.waiters = append(p.waiters, waiter) }
 
