@@ -11,6 +11,7 @@ import (
 
 	"pacelog/internal/delta"
 	"pacelog/internal/ids"
+	"pacelog/internal/load"
 	"pacelog/internal/wire"
 )
 
@@ -34,7 +35,7 @@ const (
 	maxDeferredMessages = 64
 )
 
-// Link is the state of one peer node, shared by all groups. Replicas change linkUsage, RequestRound sets
+// Link is the state of one peer node, shared by all groups. Replicas change LinkUsage, RequestRound sets
 // NeedsRound, and the host sets the rest.
 type Link struct {
 	IsAlive     bool
@@ -63,7 +64,7 @@ type Link struct {
 	// IsFailed means that the peer is stopping, or that its disk has failed or, with IsDiskFull, is full.
 	IsFailed, IsDiskFull bool
 
-	linkUsage
+	load.LinkUsage
 }
 
 // getGroupTimeout allows for a group's messages waiting behind entries, over several turns of both nodes.

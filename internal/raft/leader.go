@@ -142,7 +142,7 @@ func (g *Group) Flush() {
 	}
 	for _, f := range l.followers {
 		if f.isReplicating && f.nextIndex <= g.commit {
-			f.link.chargeBacklog(g.host.Now(), -g.tail.countBytes(l.flushedIndex, g.GetLastIndex()))
+			f.link.ChargeBacklog(g.host.Now(), -g.tail.countBytes(l.flushedIndex, g.GetLastIndex()))
 		}
 		g.replicate(f)
 	}

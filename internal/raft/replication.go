@@ -14,11 +14,6 @@ const (
 	maxFollowerInflightBytes = 8 << 20
 	maxLinkInflightBytes     = 12 << 20
 
-	// A node that returns or lags needs a checkpoint or committed entries for every group at once. An unpaced
-	// burst of them would queue ahead of the entries for the other followers. This rate is beyond that of new entries.
-	backlogBytesPerSecond = 24 << 20
-	backlogBurst          = 25 * time.Millisecond
-
 	probeInterval = 100 * time.Millisecond
 	// retransmitTimeout is how long a follower may make no progress before it is asked what it lacks.
 	retransmitTimeout = 300 * time.Millisecond
@@ -174,7 +169,7 @@ func (g *Group) replicate(f *follower) {
 			continue
 		}
 		isBacklog := f.nextIndex <= g.commit
-		if isBacklog && g.host.Now() < f.link.getBacklogTime() && g.hasQuorumWithout(f) {
+		if isBacklog && g.host.Now() < f.link.GetBacklogTime() && g.hasQuorumWithout(f) {
 			return
 		}
 		if f.matchIndex == f.nextIndex-1 {
@@ -187,7 +182,7 @@ func (g *Group) replicate(f *follower) {
 		}
 		size := entries[count-1].endPosition - start
 		if f.setInflightBytes(f.inflightBytes + size); isBacklog {
-			f.link.chargeBacklog(g.host.Now(), size)
+			f.link.ChargeBacklog(g.host.Now(), size)
 		}
 		g.sendAppend(f, entries[:count])
 	}
@@ -219,13 +214,13 @@ func (g *Group) sendCheckpoint(f *follower) {
 		f.startProbing(f.nextIndex)
 		return
 	}
-	if now < f.link.getBacklogTime() {
+	if now < f.link.GetBacklogTime() {
 		f.startProbing(f.nextIndex)
 		f.lastSend = now - probeInterval // the next tick asks again
 		return
 	}
 	checkpoint := g.buildCheckpoint()
-	f.link.chargeBacklog(now, len(checkpoint.State))
+	f.link.ChargeBacklog(now, len(checkpoint.State))
 	g.send(f.member.Node, Message{Kind: MessageCheckpoint, To: f.member.ID, Commit: g.commit, Checkpoint: checkpoint})
 	f.isReplicating, f.nextIndex, f.checkpointIndex = true, g.commit+1, g.commit
 	f.setInflightBytes(len(checkpoint.State) + entryOverheadBytes)

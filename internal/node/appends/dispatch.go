@@ -40,7 +40,7 @@ func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
 	switch {
 	case !hasTurn && request.awaitsOnlyItsTurn():
 		return request.deferOrRefuse(appendQueued)
-	case !followsDispatched && !(hasTurn && s.UsesShards && g.ID != ids.MetadataGroup && request.isPlain()):
+	case !followsDispatched && (!hasTurn || !s.UsesShards || g.ID == ids.MetadataGroup || !request.isPlain()):
 	case !hasTurn:
 		return request.deferOrRefuse(appendQueued)
 	case s.canProposeHere(request) && s.Admission.CheckBounds(g) == admission.Granted:
