@@ -59,6 +59,34 @@ The new scheduler spends the latency budget that the old one left unused.
 | The receiver postpones compaction, with new weights | `queue-compacting` | 32.8/46 | 25.9/46 |
 | A term for time outside the device | `queue-quarter-load-busy-host`; `queue-replay-starved-host` | 17.6/49; 60/173 | 17.7/48; 53/715, and 29 to 53 s in nearby variants |
 | No window during a WAL write, and no sample from a job that overtakes one | 32 MiB/s with separate syncs, MiB/s / p99 | 16.1/16 with the first part alone | 19.7/26 |
+| The period is at most a third of the target | `queue-quarter-load`, whose roofline is 10.0 s | 10.8/41 | 10.9/31 |
+
+## Real processes
+
+Single runs, as diagnosis. Generated scenarios ran on 8 reserved cores of a busy machine. Cells are time / roofline, and the p99 in ms. Old is dd740aab, which counted only the last start of an interrupted transfer.
+
+| Seed | Old | New | What remains |
+|---|---|---|---|
+| 5 | 2.3, 31 | 1.27, 48 | |
+| 7 | 2.1, 44 | 1.34, **64** | One stall of up to 100 ms when a source starts to defer |
+| 8 | 5.4, appends failed | **3.8, 549** | The sources write live records twice and do not defer, which leaves 1.4 of 13 MB/s |
+| 12 | Never in step | **1.60, 75** | The WAL's period is at its minimum, so the delay is probably not the disk's |
+| 13 | 2.5, 29 | 1.50, 36 | |
+| 14 | 3.1, 65 | 1.46, **69** | As seed 7 |
+| 15 | 1.5, 60 | 0.85, **61** | Measured before the period was limited to a third of the target |
+
+Seed 13 had a p99 of 73 ms while its sources deferred: the seven syncs of `wal.RetainFiles` each waited behind a job. They are now three, and no job starts behind a late write.
+The stall at a deferral's start may be the allocation of a whole ring of files inside one WAL write; that was not verified.
+
+A black-box harness with ext4 on modelled disks ran 7a5ba36b on 32 cores, **two clusters at once**:
+
+| Workload | In step after the last start | p99 without and with the catch-up, ms |
+|---|---|---|
+| A node returns to compacting disks at a quarter load | 19 s | 34 to 42; **51 to 87** |
+| Four tailing consumers and a replay, which took 18 s | 11.5 s | 35; **67 to 74** |
+| One group at 10,000 appends/s | Within the limit of 20 s | 37 to 48; **109 to 129** |
+
+The catch-ups now finish, but miss the latency target there. Those runs have no trace of the disks, so the cause is unknown.
 
 ## What failed
 
