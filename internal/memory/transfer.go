@@ -3,6 +3,8 @@ package memory
 import (
 	"errors"
 	"io"
+
+	"pacelog/internal/buffers"
 )
 
 const (
@@ -107,20 +109,20 @@ func (r *Reservation) growBuffer(buffer []byte, upload Upload) ([]byte, error) {
 	if err := r.resizeWithClaim(size, claim); err != nil {
 		return buffer, err
 	}
-	return append(make([]byte, 0, bufferBytes), buffer...), nil
+	return append(buffers.NewUninitialized(bufferBytes)[:0], buffer...), nil
 }
 
-// Send passes buffers, which the reservation covers, to write in parts. It calls write at least once. write blocks
+// Send passes contents, which the reservation covers, to write in parts. It calls write at least once. write blocks
 // until the kernel has taken its part.
-func (r *Reservation) Send(write func(...[]byte) error, buffers ...[]byte) error {
+func (r *Reservation) Send(write func(...[]byte) error, contents ...[]byte) error {
 	totalBytes := 0
-	for _, buffer := range buffers {
+	for _, buffer := range contents {
 		totalBytes += len(buffer)
 	}
 	r.beginTransfer(totalBytes)
 	var part [][]byte
 	doneBytes, partBytes := 0, 0
-	for _, buffer := range buffers {
+	for _, buffer := range contents {
 		for partBytes+len(buffer) > writeBytes {
 			end := writeBytes - partBytes
 			if err := write(append(part, buffer[:end])...); err != nil {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+
+	"pacelog/internal/buffers"
 )
 
 // A frame is a header of three little-endian 32-bit words and a payload. The words are the kind in
@@ -64,7 +66,7 @@ func readFrame(reader *bufio.Reader, maxPayloadBytes int) (frameKind, []byte, er
 		return 0, nil, fmt.Errorf("%w: length %d exceeds %d", errMalformedFrame, length, maxPayloadBytes)
 	}
 	_, _ = reader.Discard(frameHeaderBytes) // Cannot fail after Peek.
-	payload := make([]byte, length)
+	payload := buffers.NewUninitialized(length)
 	if _, err := io.ReadFull(reader, payload); err != nil {
 		return 0, nil, err
 	}

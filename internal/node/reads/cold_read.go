@@ -83,7 +83,7 @@ func (c *coldRead) readChunk() {
 	maxChunkBytes := coldChunkBytes * min(ratio, 6)
 	chunkBytes := max(1, min(c.limitBytes-c.bytes, maxChunkBytes))
 	c.service.coldBytes += chunkBytes
-	finishChunk := func(data []byte, nextOffset int64, err error) {
+	finishChunk := func(data [][]byte, nextOffset int64, err error) {
 		c.service.releaseColdBytes(chunkBytes)
 		if c.addChunk(data, nextOffset, err) && (c.bytes == 0 || c.limitBytes-c.bytes >= maxChunkBytes/2) {
 			c.readChunk()
@@ -109,7 +109,7 @@ func (c *coldRead) readChunk() {
 			if c.bytes > 0 {
 				minOffset = requested.Start
 			}
-			c.service.decodeChunk(stored, chunkBytes, minOffset, requested.Start, func(data []byte, nextOffset int64, err error) {
+			c.service.decodeChunk(stored, chunkBytes, minOffset, requested.Start, func(data [][]byte, nextOffset int64, err error) {
 				finishChunk(data, nextOffset, err)
 				c.service.Stores.ReleaseStore(g)
 			})
@@ -126,15 +126,20 @@ func (s *Service) releaseColdBytes(byteCount int) {
 	}
 }
 
-// addChunk reports whether the chunk was read and fits the limit.
-func (c *coldRead) addChunk(data []byte, nextOffset int64, err error) bool {
-	c.err = err
-	if err != nil || (c.bytes > 0 && c.bytes+len(data) > c.limitBytes) {
+// addChunk reports whether the chunk, which consists of parts, was read and fits the limit.
+func (c *coldRead) addChunk(parts [][]byte, nextOffset int64, err error) bool {
+	totalBytes := c.bytes
+	for _, part := range parts {
+		totalBytes += len(part)
+	}
+	if c.err = err; err != nil || (c.bytes > 0 && totalBytes > c.limitBytes) {
 		return false
 	}
-	c.nextOffset = nextOffset
-	if len(data) > 0 {
-		c.chunks, c.bytes = append(c.chunks, data), c.bytes+len(data)
+	c.nextOffset, c.bytes = nextOffset, totalBytes
+	for _, part := range parts {
+		if len(part) > 0 {
+			c.chunks = append(c.chunks, part)
+		}
 	}
 	return true
 }

@@ -53,33 +53,42 @@ func dropExhaustedBatch(data []byte, offset int64) ([]byte, error) {
 
 // decodeChunk calls done on the loop with the batches of stored, which was read for at most limitBytes. They have no
 // record below minOffset, and each has one from startOffset on.
-func (s *Service) decodeChunk(stored *segment.StoredRead, limitBytes int, minOffset, startOffset int64, done func([]byte, int64, error)) {
+func (s *Service) decodeChunk(stored *segment.StoredRead, limitBytes int, minOffset, startOffset int64, done func([][]byte, int64, error)) {
 	q := &s.decodes
 	if q.runningCount == maxDecodeCount {
 		q.waiting = append(q.waiting, func() { s.decodeChunk(stored, limitBytes, minOffset, startOffset, done) })
 		return
 	}
 	q.runningCount++
-	var data []byte
+	var chunks [][]byte
 	var nextOffset int64
 	var err error
-	s.Loop.Go(func() {
-		if data, nextOffset, err = stored.DecodeBatches(); err == nil {
-			data, err = removeOverlaps(data, minOffset)
-		}
-		if err == nil {
-			data, err = dropExhaustedBatch(data, startOffset)
-		}
-		memory.WaitForCollector(cap(data) - limitBytes) // a batch above the limit has no reservation yet
-		if cap(data)-len(data) > max(len(data)/2, maxColdSlackBytes) {
-			data = slices.Clone(data) // a response is accounted by its length
-		}
-	}, func() {
+	s.Loop.Go(func() { chunks, nextOffset, err = decodeStored(stored, limitBytes, minOffset, startOffset) }, func() {
 		if q.runningCount--; len(q.waiting) > 0 {
 			next := q.waiting[0]
 			q.waiting[0], q.waiting = nil, q.waiting[1:]
 			next()
 		}
-		done(data, nextOffset, err)
+		done(chunks, nextOffset, err)
 	})
+}
+
+// decodeStored is the part of decodeChunk that runs off the loop.
+func decodeStored(stored *segment.StoredRead, limitBytes int, minOffset, startOffset int64) ([][]byte, int64, error) {
+	if payloads, nextOffset := stored.TakePayloads(); payloads != nil {
+		memory.WaitForCollector(len(payloads[0]) - limitBytes)
+		return payloads, nextOffset, nil
+	}
+	data, nextOffset, err := stored.DecodeBatches()
+	if err == nil {
+		data, err = removeOverlaps(data, minOffset)
+	}
+	if err == nil {
+		data, err = dropExhaustedBatch(data, startOffset)
+	}
+	memory.WaitForCollector(cap(data) - limitBytes) // a batch above the limit has no reservation yet
+	if cap(data)-len(data) > max(len(data)/2, maxColdSlackBytes) {
+		data = slices.Clone(data) // a response is accounted by its length
+	}
+	return [][]byte{data}, nextOffset, err
 }

@@ -50,7 +50,7 @@ func (c *coldRead) readGapChunk() {
 	c.service.coldBytes += chunkBytes
 	c.callGapSources(request.Buffer, func(data []byte, nextOffset int64, err error) {
 		c.service.releaseColdBytes(chunkBytes)
-		c.addChunk(data, nextOffset, err)
+		c.addChunk([][]byte{data}, nextOffset, err)
 		c.finish()
 	})
 }

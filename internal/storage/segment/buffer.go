@@ -13,12 +13,12 @@ const (
 
 type pooledBuffer struct{ bytes []byte }
 
-var bufferPool = sync.Pool{New: func() any { return &pooledBuffer{vfs.NewBuffer(pooledBufferBytes)} }}
+var bufferPool = sync.Pool{New: func() any { return &pooledBuffer{vfs.NewUninitializedBuffer(pooledBufferBytes)} }}
 
 // acquireBuffer returns an aligned buffer of at least size bytes, with arbitrary content.
 func acquireBuffer(size int) *pooledBuffer {
 	if size < minPooledBytes || size > pooledBufferBytes {
-		return &pooledBuffer{vfs.NewBuffer(size)}
+		return &pooledBuffer{vfs.NewUninitializedBuffer(size)}
 	}
 	return bufferPool.Get().(*pooledBuffer)
 }

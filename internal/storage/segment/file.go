@@ -29,16 +29,21 @@ func useFile(fs vfs.FS, path string, mode vfs.Mode, usage *vfs.Usage, operation 
 }
 
 // read returns the bytes at positions [start, end), or fewer if the file ends earlier.
-func (f dataFile) read(start, end int64) ([]byte, error) {
-	alignedStart := start &^ (vfs.Alignment - 1)
-	buffer := vfs.NewBuffer(int(end - alignedStart))
-	size, err := f.file.ReadAt(buffer, alignedStart)
+func (f dataFile) read(start, end int64) ([]byte, error) { return f.readAfter(nil, start, end) }
+
+// readAfter returns a copy of prefix, followed by the result of read, in a new allocation.
+func (f dataFile) readAfter(prefix []byte, start, end int64) ([]byte, error) {
+	alignedStart, prefixBytes := start&^(vfs.Alignment-1), int64(vfs.AlignUp(len(prefix)))
+	buffer := vfs.NewUninitializedBuffer(int(prefixBytes + end - alignedStart))
+	size, err := f.file.ReadAt(buffer[prefixBytes:], alignedStart)
 	f.usage.ReadBytes += int64(size)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	buffer = buffer[:min(int64(size), end-alignedStart)]
-	return buffer[min(int64(len(buffer)), start-alignedStart):], nil
+	last := prefixBytes + min(int64(size), end-alignedStart)
+	result := buffer[min(last, prefixBytes+start-alignedStart)-int64(len(prefix)) : last : last]
+	copy(result, prefix)
+	return result, nil
 }
 
 func (f dataFile) write(buffer []byte, position int64) error {

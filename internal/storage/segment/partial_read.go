@@ -126,12 +126,18 @@ func (r *partialRead) readBlocks(stored *StoredRead, spanEnd int64) error {
 // finishRead appends part of the current block, and leaves the cursor in the cache for the reader's next call.
 func (r *partialRead) finishRead(data []byte, part Range, maxBytes int) (_ []byte, nextOffset int64, err error) {
 	if data, nextOffset, err = r.appendPart(data, part, maxBytes); err == nil {
-		err = r.shrinkBuffers(nextOffset)
+		err = r.saveCursor(nextOffset)
 	}
+	return data, nextOffset, err
+}
+
+// saveCursor ends the read, which a later one may continue at nextOffset.
+func (r *partialRead) saveCursor(nextOffset int64) error {
+	err := r.shrinkBuffers(nextOffset)
 	if err == nil && nextOffset < r.view.layout.End {
 		r.store.options.ReadCache.putCursor(cursorKey{r.view.file, nextOffset}, r.blockCursor)
 	}
-	return data, nextOffset, err
+	return err
 }
 
 // appendPart is appendServedBatches for the current block. It keeps a columnar block decoded, because the reader
@@ -194,8 +200,10 @@ func (r *partialRead) fillBuffer(byteCount int64) error {
 		return nil
 	}
 	return r.store.useSegment(r.view.file.id, r.usage, func(file dataFile) error {
-		added, err := file.read(start, end)
-		r.scanner.remaining = slices.Concat(r.scanner.remaining, added)
+		extended, err := file.readAfter(r.scanner.remaining, start, end)
+		if err == nil {
+			r.scanner.remaining = extended
+		}
 		return err
 	})
 }

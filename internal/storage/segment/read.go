@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/buffers"
 	"pacelog/internal/storage/vfs"
 )
 
@@ -158,7 +158,7 @@ func (s *Store) readWholeSpans(requested Range, maxBytes int, usage *vfs.Usage) 
 func (r *StoredRead) DecodeBatches() (data []byte, nextOffset int64, err error) {
 	nextOffset = r.requested.Start
 	if len(r.runs) > 1 {
-		data = make([]byte, 0, min(r.rawBytes, r.maxBytes)+decoderSlackBytes)
+		data = buffers.Grow(nil, min(r.rawBytes, r.maxBytes)+decoderSlackBytes)
 	}
 	for index, run := range r.runs {
 		if nextOffset < run.served.Start {
@@ -215,5 +215,5 @@ func growForBlocks(data []byte, blocks []Block, maxBytes int) (_ []byte, blockCo
 	for ; blockCount < len(blocks) && size <= maxBytes; blockCount++ {
 		size += blocks[blockCount].RawBytes
 	}
-	return slices.Grow(data, size-len(data)+decoderSlackBytes), blockCount
+	return buffers.Grow(data, size-len(data)+decoderSlackBytes), blockCount
 }

@@ -5,6 +5,8 @@ package vfs
 import (
 	"io"
 	"unsafe"
+
+	"pacelog/internal/buffers"
 )
 
 // Alignment is the required multiple for the offset, length and memory address of every read and
@@ -74,8 +76,17 @@ func AlignUp[T int | int64](size T) T { return (size + Alignment - 1) &^ (Alignm
 
 // NewBuffer returns a zeroed, aligned buffer of AlignUp(size) bytes.
 func NewBuffer(size int) []byte {
-	size = AlignUp(size)
-	buffer := make([]byte, size+Alignment)
+	return alignBuffer(make([]byte, AlignUp(size)+Alignment))
+}
+
+// NewUninitializedBuffer is NewBuffer with arbitrary content; see buffers.NewUninitialized.
+func NewUninitializedBuffer(size int) []byte {
+	return alignBuffer(buffers.NewUninitialized(AlignUp(size) + Alignment))
+}
+
+// alignBuffer returns the aligned part of buffer that is Alignment shorter.
+func alignBuffer(buffer []byte) []byte {
+	size := len(buffer) - Alignment
 	start := int(-uintptr(unsafe.Pointer(&buffer[0])) & (Alignment - 1))
 	return buffer[start : start+size : start+size]
 }

@@ -71,7 +71,7 @@ func planReads(extents []Extent) (reads []vfs.Read, extentCounts []int) {
 		reads, extentCounts, sizes = append(reads, vfs.Read{Offset: start}), append(extentCounts, count), append(sizes, end-start)
 		extents, totalBytes = extents[count:], totalBytes+end-start
 	}
-	buffer := vfs.NewBuffer(int(totalBytes))
+	buffer := vfs.NewUninitializedBuffer(int(totalBytes))
 	for index, size := range sizes {
 		reads[index].Buffer, buffer = buffer[:size], buffer[size:]
 	}
