@@ -125,6 +125,12 @@ ran at the same time, and the lab's seeds four at a time, at the commit "Detect 
 on a busier host, the kernel took 61% of the receiver's processor time, most of it to allocate tmpfs pages. The copy into an aligned buffer took 9%, clearing new frames 8%,
 and the two checksums 7%. Writes now always use a pooled buffer. Recycling frames could save about a tenth, and was not built.
 
+Two later runs were on a host that was busy with other work, so they are diagnosis only:
+
+- `network_card_replacement`, with the rule on sources per receiver: node 4 was in step after 43 s, and the p99 was 60 to 220 ms, also while no node was catching up. Sources read 1.25 bytes per
+  byte sent instead of 3, and deferred only briefly until the second node returned. The receiver needed over 3 s to start its backfill.
+- Unthrottled, 2 GB took 2.8 s and 8 GB took 13.3 s. The receiver's peak memory was 295 and 709 MiB, at a limit of 4 GiB. Why it grew was not examined.
+
 ## Not done
 
 - **Fetching less.** A group at its retention limit loses its oldest records while the catch-up goes on, and they were fetched first. Filling such groups last would save
