@@ -6,6 +6,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 ## Replication and recovery
 
 - [event-loop](event-loop.md): One event loop per node; consensus covers only the log's tail, and history moves by offset.
+- [shards](shards.md): Per-group work runs in parallel phases over one WAL, and why not a WAL per shard.
 - [dense-servers](dense-servers.md): Fewer segment syncs and a pipelined loop, for 584 busy replicas per server.
 - [elections](elections.md): Liveness per pair of nodes, membership changes, and nodes that lose their disks.
 - [vote-requests](vote-requests.md): A candidate requests votes while it syncs its own.
@@ -38,6 +39,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [block-compression](block-compression.md): The general-purpose codec of blocks.
 - [columnar-blocks](columnar-blocks.md): JSON and protobuf are stored as columns, without a schema.
 - [deferred-flush](deferred-flush.md): A congested disk writes once, and segments refer to the WAL.
+- [shared-syncs](shared-syncs.md): The stores of many replicas share their syncs.
 - [compaction](compaction.md): How key compaction rewrites segments.
 - [compaction-schedule](compaction-schedule.md): A pass starts when a third of the log is garbage, and spills the keys that exceed memory.
 - [irrevocable-compaction](irrevocable-compaction.md): A committed compaction point cannot be cancelled.
@@ -54,15 +56,20 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [catch-up-controllers](catch-up-controllers.md): The first removals of pacing mechanisms.
 - [pacing-mechanisms](pacing-mechanisms.md): One disk and one network controller, and what each of their parts is worth.
 - [io-scheduler](io-scheduler.md): Background I/O shares a rate that is learned from WAL writes.
+- [device-time](device-time.md): One scheduler of device time replaces that rate search.
+- [catch-up-bytes](catch-up-bytes.md): A bypass without writes, when to defer, split gaps, and the cost of retention.
 - [wal-bypass](wal-bypass.md): A returning node writes live records once.
 - [admission](admission.md): Three earlier designs of admission control.
 - [fair-queueing](fair-queueing.md): One window and a fair queue replace them.
 - [admission-window](admission-window.md): The window widens for delays that it does not cause.
+- [backpressure](backpressure.md): A backlog waits in the clients, and its oldest retries go first.
 - [stepdown](stepdown.md): When a leader gives up its groups.
+- [stepdown-by-outcome](stepdown-by-outcome.md): A leader is judged by the time in which appends would miss the target; leaders balance by traffic.
 - [catch-up-diagnosis](catch-up-diagnosis.md): Why a catch-up beside compaction does not finish, by ablation, and the work that follows.
 - [stepdown-diagnosis](stepdown-diagnosis.md): Why a stalling leader keeps its groups, and why a burst drains slowly.
 - [append-path](append-path.md): Where an append's CPU time goes, and what lowered it.
 - [idle-cost](idle-cost.md): The CPU time of an idle node.
+- [memory-limit](memory-limit.md): The default limit follows the machine, and connections have a budget.
 - [garbage-collector](garbage-collector.md): The collector's settings follow the memory limit.
 
 ## Clients and operators
@@ -82,12 +89,20 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [authentication](authentication.md): The first administrator, logins and rights.
 - [access-fails-closed](access-fails-closed.md): A revocation succeeds only once no node admits the user.
 - [typed-grants](typed-grants.md): Grants name a resource type, and are literal by default.
+- [kafka-admin](kafka-admin.md): Kafka's admin requests, on the model of the command line.
+- [corporate-logins](corporate-logins.md): Logins by client certificate and OAuth token.
+- [audit-log](audit-log.md): A bounded log of changes, failed logins and denials.
+- [quotas](quotas.md): Limits on produced and fetched bytes.
+- [undelete](undelete.md): A deleted topic is sealed and kept for a day.
+- [kubernetes](kubernetes.md): The image, the chart and external listeners.
 - [released-producer-names](released-producer-names.md): Revoking a user releases its producer names.
 - [reads](reads.md): Four reads that were wrong or stalled.
 - [read-ahead](read-ahead.md): A replay overlaps disk and network.
 - [partial-reads](partial-reads.md): Small fetches read one block, through a cache.
 - [filtered-reads](filtered-reads.md): Reads by key and time use HTTP.
+- [key-lookup](key-lookup.md): The latest value of a key, from an index in memory.
 - [append-health](append-health.md): The status reports failing appends, whatever the cause.
+- [transactions](transactions.md): A coordinator on the loop, serial numbers against late messages, and an index of aborts inside the log.
 - [consumer-protocol](consumer-protocol.md): KIP-848, its assignors, and offsets in transactions.
 - [fetch-sessions](fetch-sessions.md): Sessions per connection, and the cost that remains for an idle partition.
 - [consumer-lag-and-dashboard](consumer-lag-and-dashboard.md): Consumer lag, topic rates, and a dashboard that shows when it is out of date.
