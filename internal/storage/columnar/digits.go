@@ -140,6 +140,14 @@ func formatDecimal(output *window, value uint64, scale, minScale uint) int {
 	return int(size) + fractionCount + (fractionCount+7)>>3
 }
 
+// formatSmallInteger is formatDecimal for an index of fourDigits without a scale. The compiler inlines it.
+func formatSmallInteger(output *window, value uint64) int {
+	digits := fourDigits[value]
+	skippedBits := uint(bits.TrailingZeros32(digits|1<<24)) & 24
+	binary.LittleEndian.PutUint32(output[:], (digits|0x30303030)>>skippedBits)
+	return int(4 - skippedBits/8)
+}
+
 // formatFraction writes a decimal point and scale digits, without the trailing zeros beyond minScale digits.
 func formatFraction(output []byte, fraction uint64, scale, minScale uint) int {
 	output[0] = '.'

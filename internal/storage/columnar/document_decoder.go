@@ -49,7 +49,11 @@ func (d *decoder) writeDocument(field *decodedField, position int) int {
 			} else {
 				value = field.values.takeNumber(d.context)
 			}
-			position += formatDecimal(getWindow(output, position), value, uint(scale), uint(minScale))
+			if value < uint64(len(fourDigits)) && scale|minScale == 0 {
+				position += formatSmallInteger(getWindow(output, position), value)
+			} else {
+				position += formatDecimal(getWindow(output, position), value, uint(scale), uint(minScale))
+			}
 		case kindString:
 			position, _ = d.writeString(field, position)
 		case kindVarint:

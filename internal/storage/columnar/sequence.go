@@ -122,13 +122,14 @@ func (r *bitReader) readPacked(values []uint64, width uint) {
 	if !r.skipBits(width * uint(len(values))) {
 		return
 	}
-	for index := range values {
-		if width > maxNarrowBits {
-			values[index] = loadWide(data, position) & mask
-		} else {
-			values[index] = loadNarrow(data, position) & mask
+	if width > maxNarrowBits {
+		for index := range values {
+			values[index], position = loadWide(data, position)&mask, position+width
 		}
-		position += width
+		return
+	}
+	for index := range values {
+		values[index], position = loadNarrow(data, position)&mask, position+width
 	}
 }
 
