@@ -27,6 +27,7 @@ var cells = map[string]cell{
 	"hot-group": {groupCount: 1, measure: rateSearch{
 		rates: recordRates, limit: loadgen.LatencyTarget, workload: loadgen.Workload{KeyCount: 1000, Skew: new(0.0)},
 	}.measure},
+	"bulk": {measure: (*trial).measureBulkCost, groupCount: 48, requiredFeatures: hasBatches | hasReads},
 	"batch": {requiredFeatures: hasBatches, measure: rateSearch{
 		rates: batchRates, limit: 500 * time.Millisecond, workload: loadgen.Workload{RecordsPerBatch: 100, MaxPendingBytes: 1 << 30},
 	}.measure},
@@ -37,11 +38,12 @@ var (
 	batchRates  = []float64{25e3, 50e3, 100e3, 150e3, 200e3, 300e3, 450e3, 600e3, 800e3, 1000e3}
 )
 
-func (t *trial) measureSteadyState(ctx context.Context) error {
+// runFixedRate returns the outcome of workload, and the servers' usage before and after the time that --duration measures.
+func (t *trial) runFixedRate(ctx context.Context, workload loadgen.Workload) (summary loadgen.Summary, before, after usage, err error) {
 	first := countWindows(t.warmUp)
 	end := first + countWindows(t.duration)
-	if err := t.startLoad(ctx, loadgen.Workload{Rate: t.rate}); err != nil {
-		return err
+	if err := t.startLoad(ctx, workload); err != nil {
+		return summary, before, after, err
 	}
 	t.runner.StopAt(time.Duration(end) * window)
 	var samples [2]usage
@@ -51,16 +53,23 @@ func (t *trial) measureSteadyState(ctx context.Context) error {
 			samples[index], err = t.cluster.getUsage()
 		}
 		if err != nil {
-			return err
+			return summary, before, after, err
 		}
 	}
-	summary := t.finishLoad(ctx).GetWindows(first, end).GetTotal().Summarize()
+	return t.finishLoad(ctx).GetWindows(first, end).GetTotal().Summarize(), samples[0], samples[1], nil
+}
+
+func (t *trial) measureSteadyState(ctx context.Context) error {
+	summary, before, after, err := t.runFixedRate(ctx, loadgen.Workload{Rate: t.rate})
+	if err != nil {
+		return err
+	}
 	t.addMetric("p50_ms", float64(summary.P50))
 	t.addMetric("p99_ms", float64(summary.P99))
 	t.addMetric("p99.9_ms", float64(summary.P999))
-	t.addMetric("cpu_us", 1e6*(samples[1].cpuSeconds-samples[0].cpuSeconds)/float64(summary.AcknowledgedCount))
-	t.addMetric("written_kB", 1e-3*(samples[1].writtenBytes-samples[0].writtenBytes)/float64(summary.AcknowledgedCount))
-	t.addMetric("rss_MiB", samples[1].peakRSSMiB)
+	t.addMetric("cpu_us", 1e6*(after.cpuSeconds-before.cpuSeconds)/float64(summary.AcknowledgedCount))
+	t.addMetric("written_kB", 1e-3*(after.writtenBytes-before.writtenBytes)/float64(summary.AcknowledgedCount))
+	t.addMetric("rss_MiB", after.peakRSSMiB)
 	return nil
 }
 

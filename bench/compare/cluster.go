@@ -36,10 +36,11 @@ const (
 
 // cluster is the hosts and processes of one trial. Nodes are numbered from 0.
 type cluster struct {
-	directory  string
-	nodeCount  int
-	groupCount int
-	coreCount  int
+	directory      string
+	nodeCount      int
+	groupCount     int
+	coreCount      int
+	usesClientZstd bool
 	// sandbox is nil if the nodes run on loopback without limits.
 	sandbox   *sandbox.Sandbox
 	loopback  string
@@ -72,7 +73,7 @@ func newCluster(o *options, groupCount int, isLimited bool) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{directory: directory, nodeCount: o.nodeCount, groupCount: groupCount, coreCount: o.coreCount, loopback: fmt.Sprintf("127.88.%d.", os.Getpid()%256)}
+	c := &cluster{directory: directory, nodeCount: o.nodeCount, groupCount: groupCount, coreCount: o.coreCount, usesClientZstd: o.usesClientZstd, loopback: fmt.Sprintf("127.88.%d.", os.Getpid()%256)}
 	if isLimited {
 		c.sandbox, err = sandbox.Create(len(c.processes), directory)
 	}

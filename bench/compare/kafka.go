@@ -176,7 +176,9 @@ func (k *kafkaCluster) checkInStep(ctx context.Context, c *cluster, _ []int) err
 }
 
 func openKafkaDriver(ctx context.Context, c *cluster, trustNotLeader bool) (loadgen.Driver, error) {
-	driver, err := kafkadriver.Open(ctx, kafkadriver.Config{Seeds: c.getAddresses(clientPort), Topic: topicName, TrustNotLeader: trustNotLeader})
+	driver, err := kafkadriver.Open(ctx, kafkadriver.Config{
+		Seeds: c.getAddresses(clientPort), Topic: topicName, TrustNotLeader: trustNotLeader, UsesZstd: c.usesClientZstd,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -23,13 +23,13 @@ type options struct {
 	kafkaSettings                  []string
 	runCount, groupCount           int
 	nodeCount, coreCount           int
-	rate, firstRate                float64
+	rate, firstRate, bulkRate      float64
 	payload                        string
 	warmUp, duration               time.Duration
 	downtime, catchUpTimeout       time.Duration
 	diskMiB, networkMbit, quotaMiB int64
 	generatorMiB                   int64
-	isVerified                     bool
+	isVerified, usesClientZstd     bool
 	buildDirectory, dataDirectory  string
 	baselinePath, jsonPath         string
 	inputPath, plotPrefix          string
@@ -45,10 +45,12 @@ func parseOptions() (*options, error) {
 	pflag.IntVar(&o.nodeCount, "nodes", maxNodeCount, "nodes, in three racks: 3 or 6")
 	pflag.IntVar(&o.coreCount, "cores", 4, "cores of each node; the load generator gets the rest; 0 pins nothing")
 	pflag.Float64Var(&o.rate, "rate", 30_000, "appends/s of the cells steady and rack")
+	pflag.Float64Var(&o.bulkRate, "bulk-rate", 150_000, "records/s of the cell bulk")
+	pflag.BoolVar(&o.usesClientZstd, "client-zstd", false, "compress each batch in the producer; Kafka protocol only")
 	pflag.Float64Var(&o.firstRate, "first-rate", 0, "skip the steps of a rate search below this rate")
 	pflag.StringVar(&o.payload, "payload", "telemetry", "telemetry or random")
 	pflag.DurationVar(&o.warmUp, "warm-up", 20*time.Second, "load before a measurement; a JVM needs about 20s")
-	pflag.DurationVar(&o.duration, "duration", 10*time.Second, "measured time of the cells steady and idle")
+	pflag.DurationVar(&o.duration, "duration", 10*time.Second, "measured time of the cells steady, bulk and idle")
 	pflag.DurationVar(&o.downtime, "downtime", time.Minute, "time from the kill of a rack to its restart")
 	pflag.DurationVar(&o.catchUpTimeout, "catch-up-timeout", 90*time.Second, "time after which a catch-up counts as infinite")
 	pflag.Int64Var(&o.diskMiB, "disk-mib", 100, "MiB/s of each node's disk in the cell rack")
