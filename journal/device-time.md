@@ -86,7 +86,16 @@ A black-box harness with ext4 on modelled disks ran 7a5ba36b on 32 cores, **two 
 | Four tailing consumers and a replay, which took 18 s | 11.5 s | 35; **67 to 74** |
 | One group at 10,000 appends/s | Within the limit of 20 s | 37 to 48; **109 to 129** |
 
-The catch-ups now finish, but miss the latency target there. Those runs have no trace of the disks, so the cause is unknown.
+The catch-ups now finish, but miss the latency target there. A trace of a 55 s form of the first workload showed one cause. On ext4 the fit moved the sync's cost into the
+time outside the device. The ambient delay rose to 4 to 8 ms, which widened the window, whose queue confirmed that delay. Now only a delay above the disk's budget counts:
+
+| One run each, on 20 reserved cores | In step, s | p99 of the four windows from the restart, ms |
+|---|---|---|
+| Before | 19.3 | 57, 77, 62, 53 |
+| After, beside other tests | 21.0 | 65, 44, 53, 51 |
+
+The backlog of about 220 MB has a roofline near 10 s, so **both the time and the p99 still miss.** Single WAL writes take 60 to 70 ms, perhaps for ext4's journal. The model measures 21 of 33 MB/s on
+a source, because the file system's own requests are not in its samples. The rows with a scheduling delay above were measured before this change.
 
 ## What failed
 

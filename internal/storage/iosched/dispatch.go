@@ -170,7 +170,7 @@ func (s *Scheduler) recordCompletion(now time.Duration, finished *operation, usa
 	s.recentRate += float64(usage.ReadBytes+usage.WrittenBytes) / s.getRatePeriod().Seconds()
 	s.throttle.recordWrite(usage.WrittenBytes)
 	previousRate := s.model.device.BytesPerSecond
-	delay := s.model.finishOperation(now, finished, getWork(usage), s.wal.ambientDelay)
+	delay := s.model.finishOperation(now, finished, getWork(usage), s.getForeignDelay())
 	if s.model.device.BytesPerSecond < previousRate/maxProbeFactor {
 		s.throttle.forgetLimit() // the device itself has slowed, which looked like stalls
 	}

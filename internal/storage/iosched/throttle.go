@@ -17,7 +17,8 @@ const (
 	// throttleHeadroom is the share of a measured limit that stays unused at first.
 	throttleHeadroom = 0.05
 	// agreementTolerance is the relative difference up to which two measurements confirm each other.
-	agreementTolerance  = 0.12
+	agreementTolerance = 0.12
+	// The mean of maxMeasurementCount consecutive measurements is the limit, even if no two of them agree.
 	maxMeasurementCount = 16
 	// The rate returns to a measured limit after probeTime, and grows with the cube of the time.
 	probeTime = 5 * time.Second
@@ -140,6 +141,8 @@ func (t *throttle) observeStall(now, delay time.Duration, isLong bool) {
 	switch {
 	case t.noiseCount == 0 && isClose(throughput, t.previousThroughput):
 		t.setLimit(now, delay, min((throughput+t.previousThroughput)/2, t.meanThroughput), true)
+	case t.noiseCount == 0 && t.measurementCount == maxMeasurementCount:
+		t.setLimit(now, delay, t.meanThroughput, true)
 	case t.isConfirmed && t.probedTime > probeTime && isClose(throughput, t.limit):
 		t.setLimit(now, delay, (throughput+t.limit)/2, true)
 	case t.limit == 0 && isLong && now >= t.nextGuessTime:

@@ -17,6 +17,8 @@ const (
 	walAverageCount = 8
 	// ambientStep is the relative change of the ambient delay per WAL write.
 	ambientStep = 0.05
+	// foreignDelaySlope makes all of the ambient delay count from 1.5 times Budget.Disk.
+	foreignDelaySlope = 3
 	// stallFactor times the ambient delay is rare unless the device has stalled.
 	stallFactor = 4
 )
@@ -34,6 +36,12 @@ type walState struct {
 	ambientDelay time.Duration
 	// heldTime is the period that preceded the latest write, if jobs were running.
 	heldTime time.Duration
+}
+
+// getForeignDelay returns the part of the ambient delay that surely arises outside the device. Up to Budget.Disk it may be an
+// error of the model, which a larger window would confirm.
+func (s *Scheduler) getForeignDelay() time.Duration {
+	return min(foreignDelaySlope*max(s.wal.ambientDelay-s.load.Budget.Disk, 0), s.wal.ambientDelay)
 }
 
 // GetWALDelay returns how long the next WAL write should wait. The completion of a job can shorten that, because the WAL

@@ -31,10 +31,10 @@ func (s *Scheduler) getOverrunTime() time.Duration {
 // because the write's sync is a separate request that would wait behind the jobs.
 func (s *Scheduler) getRoomTime(now time.Duration, class Class) time.Duration {
 	// A job that waits for a processor does not occupy the device, and a foreign writer must not take all of it.
-	window := s.getOverrunTime() + scaleDuration(s.wal.ambientDelay, ambientShare)
+	window := s.getOverrunTime() + scaleDuration(s.getForeignDelay(), ambientShare)
 	if !s.wal.isWriting {
 		window += max(s.getNextWALTime()-now, 0)
-	} else if now-s.wal.startTime > s.wal.meanTime+s.getOverrunTime()+stallFactor*s.wal.ambientDelay {
+	} else if now-s.wal.startTime > s.wal.meanTime+s.getOverrunTime()+stallFactor*s.getForeignDelay() {
 		window = 0 // a write that also creates files has several more syncs
 	}
 	// The WAL's bytes are the input of a class under pressure, so it must keep up with them.
@@ -67,12 +67,12 @@ func (s *Scheduler) hasRoom(now time.Duration, class Class) bool {
 // learned or a throttle's budget is about to end. From idleness, it grows with each completion.
 func (s *Scheduler) getProvenBytes() int64 {
 	longestWindow := max(s.getBusyWALPeriod(), s.wal.meanTime) + s.getOverrunTime()
-	return initialWindowBytes + int64(s.recentRate*(2*longestWindow.Seconds()+ambientShare*s.wal.ambientDelay.Seconds()))
+	return initialWindowBytes + int64(s.recentRate*(2*longestWindow.Seconds()+ambientShare*s.getForeignDelay().Seconds()))
 }
 
 // getRatePeriod returns the time constant of recentRate, which covers several WAL writes.
 func (s *Scheduler) getRatePeriod() time.Duration {
-	return 2 * (s.load.Budget.Target + s.wal.meanTime + s.wal.ambientDelay)
+	return 2 * (s.load.Budget.Target + s.wal.meanTime + s.getForeignDelay())
 }
 
 // releaseOvertakenJobs removes the jobs from the window that should have completed, and that a later WAL write has overtaken.
@@ -104,7 +104,7 @@ func (s *Scheduler) GetWindowBytes(class Class) int64 {
 	if s.throttle.limit > 0 && classProperties[class].direction == write {
 		rate = min(rate, s.throttle.getRate())
 	}
-	return min(int64(rate*(scaleDuration(s.getOverrunTime(), jobTimeFactor)+s.wal.ambientDelay).Seconds()), s.getProvenBytes())
+	return min(int64(rate*(scaleDuration(s.getOverrunTime(), jobTimeFactor)+s.getForeignDelay()).Seconds()), s.getProvenBytes())
 }
 
 // GetMaxOperationBytes is the limit for vfs.NewSplitFS, and may be called from any goroutine. A block or a step of a
