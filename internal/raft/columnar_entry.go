@@ -22,11 +22,13 @@ const (
 	minColumnarRatio = 3
 	// columnarSkipCount large batches stay raw after one that did not reach minColumnarRatio.
 	columnarSkipCount = 32
+	// maxDraftCount bounds the memory of the encoders, each of which takes about 3.5 times its batch.
+	maxDraftCount = 8
 )
 
 // draftSlots bounds the encodings of all groups that run at once, so that half of the processors remain for the event
 // loop and the disk. The memory budget of appends bounds the callers that wait for a slot.
-var draftSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+var draftSlots = make(chan struct{}, min(max(1, runtime.GOMAXPROCS(0)/2), maxDraftCount))
 
 // Draft is the part of an entry's compression that precedes its proposal. The zero Draft fits no entry.
 type Draft struct {
