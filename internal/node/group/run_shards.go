@@ -8,6 +8,9 @@ const (
 	maxShardCount = 64
 	// workPerThread is the work, in the units of Shard.AddWork, that repays the wakeup of a thread.
 	workPerThread = 96
+	// minParallelWork takes one thread about a millisecond. With less, the loop keeps up alone, and a helper that a busy
+	// host preempts would delay it by more than the others save.
+	minParallelWork = 4 * workPerThread
 )
 
 // createShards takes their number from the cores. Nothing that is stored or sent depends on it.
@@ -34,7 +37,7 @@ func (t *Table) HasShardWork() bool { return len(t.scheduledShards) > 0 }
 // It returns those shards, in a slice that is valid until the next call.
 func (t *Table) RunShards(run func(*Shard)) []*Shard {
 	shards := t.scheduledShards
-	threadCount := min(len(shards), t.workCount/cmp.Or(t.Config.Experiments.ShardWorkPerThread, workPerThread))
+	threadCount := min(len(shards), t.getThreadCount())
 	t.scheduledShards, t.spareShards = t.spareShards[:0], shards
 	runShard := func(index int) {
 		s := shards[index]
@@ -52,6 +55,16 @@ func (t *Table) RunShards(run func(*Shard)) []*Shard {
 	}
 	t.workCount = len(t.scheduledShards) // what the shards have added for themselves is done
 	return shards
+}
+
+func (t *Table) getThreadCount() int {
+	switch forcedWork := t.Config.Experiments.ShardWorkPerThread; {
+	case forcedWork > 0:
+		return t.workCount / forcedWork
+	case t.workCount < minParallelWork:
+		return 1
+	}
+	return t.workCount / workPerThread
 }
 
 func (t *Table) runIsolated(shards []*Shard, threadCount int, runShard func(index int)) {
