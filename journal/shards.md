@@ -11,21 +11,24 @@ single-record appends/s ([dense-servers.md](dense-servers.md)). The goals were 1
 
 ## Result
 
-On 8 cores per node of a 32-core virtual machine that ran nothing else; telemetry, closed loop, 3 to 4 s per run. The rows come from two such machines, and were not run alternately.
+**A node now uses 85% of 8 cores, and takes 75,000 to 104,000 appends/s at saturation, against 38,000 to 60,000.** Telemetry in a closed loop, on a 32-core virtual machine that ran nothing else, alternately, 4 s each:
 
-| Build | Appends/s per node | Cores used | CPU per append, µs | Serial, µs | Runs |
-|---|---|---|---|---|---|
-| 59f1f94a, one loop | 42,000 | 3.3 | 77 | 21.8 | 1, on a disturbed host |
-| 986692fc: messages, syncs and proposals on shards | 69,000 | 5.3 | 76 | 6.9 | 1 |
-| aae1dc06: also the tick and the WAL's copy | 89,000 | 6.2 | 69 | 5.4 | 1 |
-| Also helping readers and writers | 86,000 to 107,000 | 6.3 to 6.9 | 64 to 73 | 4.9 to 6.1 | 6, with the variants below; five were above 99,000 |
+| Build | Appends/s per node | Cores used | CPU per append, µs | Mean latency, ms |
+|---|---|---|---|---|
+| 59f1f94a | 38,000 / 60,000 / 50,000 | 3.3 / 3.9 / 3.7 | 87 / 64 / 74 | 62 / 38 / 45 |
+| a4829f77 | 75,000 / 93,000 / 104,000 | 6.7 / 6.9 / 6.9 | 90 / 74 / 66 | 23 / 25 / 23 |
 
-**A node now uses 86% of 8 cores, and takes about 100,000 appends/s at saturation.** These goals are missed or not shown:
+In the first new run leaders moved, and the generator, which does not follow them, got errors. Other work of the same days is in that build too. Single runs on the same machine:
 
-- That rate has no p99. The mean latency of the closed loop was 23 ms. An open loop of 70,000/s per node took 7.5 of the generator's 8 cores, and had a p99 of 2 s with 986692fc.
-- CPU per append is 65 µs, not 35; at 5,000/s it is 195, not 100. The serial part is 5 µs, not 4.
-- The gain from 2 to 8 cores was not measured.
-- With random values, one run gave 51,000/s per node on 1.8 to 4.3 cores. WAL writes to tmpfs took 14 µs per append there, and the loop was not the limit.
+| Measure | Goal | Result |
+|---|---|---|
+| Gain from 2 to 8 cores | 3.3 | 3.4 to 4.7, from 22,000/s on 2 cores (59f1f94a: 18,000) |
+| Random values, closed loop | | 97,000/s per node at 59 µs, with the loop 99% busy. An earlier build had 51,000 on another machine |
+| Open loop at a p99 of 50 ms | 100,000/s per node | **Not shown.** At 60,000/s the p99 of three windows was 225, 150 and 73 ms, and the generator used 7.5 of its 8 cores |
+| CPU per append near saturation; at 5,000/s | 35; 100 µs | **Missed:** 66 to 90; 189 |
+| The serial part | 4 µs | **Missed:** 5, from 22 |
+| Six nodes and their generator on the 32 cores, 120,000/s in all | A p99 of 50 ms | **Missed:** 95 to 107 ms, with the machine 86% busy and 132 µs per append |
+| One of three nodes patched at 120,000/s | A p99 of 50 ms | **Missed:** up to 17 s; see below |
 
 **Roofline.** At 65 µs, 8 cores allow 123,000 appends/s. Of those 65 µs, blocks take 18, client sockets 10, the dictionary 7, the Kafka protocol 4.6, allocation and collection 4.4, consensus 4.0 and WAL writes 3.
 Nothing in this design removes the first three, so 35 µs needs blocks that are encoded once. The serial 5 µs allow 200,000 appends/s on any number of cores, and about 140,000 with the parallel phase as measured.
@@ -78,6 +81,7 @@ The serial share is of the process's CPU. Rates are totals of three nodes.
 | Shards copy their own WAL records | | Not measured by itself. The copy was 0.8% with random values |
 | Socket readers and writers take shards | Telemetry; 8 | The parallel phase 52 to 33% of the time; 267,000 to 310,000/s |
 | Four shards per core instead of two | Telemetry; 8 | 311,000 to 322,000/s, with twice the threads woken; within the noise |
+| Threads only from 384 units of work, instead of 192 | | Not measured by itself, and later than the results above |
 | The backlog's bounds scale with the rate | | Not measured by itself; see below |
 | Sync bases are encoded on shards | | Not measured by itself. With 200 producers per group they were 4.6%, a fifth of the serial share |
 
@@ -94,7 +98,15 @@ Those goroutines now take shards between two sockets, which needs no wakeup at a
 | `GOMAXPROCS` of 12 on 8 cores, before helping | 231,000 against 207,000, on a less disturbed host |
 
 **Patching one of three nodes at 120,000 appends/s** of mostly random values failed with waits of 56 s, on 20 shared cores of which the generator took 7. The nodes reported a flush backlog of 37 to 51% and throttled their clients:
-at 120 MB/s, the fixed bounds of the backlog were reached after a lag of 200 ms. They now scale with the rate, as far as memory allows. That case has not been run again on enough cores.
+at 120 MB/s, the fixed bounds of the backlog were reached after a lag of 200 ms. They now scale with the rate, as far as memory allows.
+
+A shorter run on 32 cores then kept the backlog below 15%, and the returning node was in step after 6.9 s. But the p99 was still 8 to 17 s, with half of the machine idle. In node 1's profile:
+
+- Page faults took 16 of 71 µs per append, a third of them on the loop, while the heap grew to 3 GB. The first touch of memory is slow on that virtual machine.
+- Appends waited for admission, so the flush was deferred, although the disk was a tmpfs. Every WAL file is then new, and the WAL made only 43 to 94 writes a second.
+- Once appends queue, admission takes 7.8% of the process's CPU on the loop instead of 1.3%, and reading peers' frames took 4.7%.
+
+The next steps are to pool the frames' buffers, to defer only for a slow disk, and to make the queue's path cheaper.
 
 ## Cycles at low load
 
