@@ -10,6 +10,12 @@ import (
 // The backlog is several times what the node commits within the clients' timeout.
 func TestLongBacklogWaitsInTheClientsAndDrainsInOrder(t *testing.T) {
 	t.Parallel()
+	t.Run("with default settings", func(t *testing.T) { checkBacklogOrder(t, false) })
+	t.Run("without deferral, which drains more slowly", func(t *testing.T) { checkBacklogOrder(t, true) })
+}
+
+func checkBacklogOrder(t *testing.T, isDeferralDisabled bool) {
+	t.Parallel()
 	const diskRate, burstDuration = 1 << 20, 6 * time.Second
 	c := newTestCluster()
 	c.memoryBytes = 512 << 20
@@ -17,7 +23,7 @@ func TestLongBacklogWaitsInTheClientsAndDrainsInOrder(t *testing.T) {
 	groups := s.createTopicWithConfig("burst", 90, nil)
 	s.emulateDisks(diskRate, time.Millisecond)
 	for _, m := range s.members {
-		m.node.process.Config.Experiments.DisableDeferral = true // it would halve the drain, to about four of the clients' timeouts
+		m.node.process.Config.Experiments.DisableDeferral = isDeferralDisabled
 	}
 	fleet := s.startProducerFleet(groups, 150, 2000)
 	s.runFor(burstDuration)

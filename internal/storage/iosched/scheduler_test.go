@@ -1,6 +1,7 @@
 package iosched
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ func (n *testNode) setRedundancy(redundancy load.Redundancy) {
 
 // All times here are virtual, so the results are the same on any machine.
 func TestPacingUsesSpareBandwidthWithinTheLatencyTarget(t *testing.T) {
-	// An unknown throttle shows itself only by stalls, which must end within discoveryTime.
+	// An unknown throttle shows itself only by stalls, which must end within discoveryTime. Other devices get no such time.
 	const duration, discoveryTime = 20 * time.Second, 3 * time.Second
 	live := getConstant(15 * mebibyte)
 	throttle := getConstant(100 * mebibyte)
@@ -53,8 +54,10 @@ func TestPacingUsesSpareBandwidthWithinTheLatencyTarget(t *testing.T) {
 			node := newTestNode(test.disk, test.live)
 			node.saturateClass(test.class)
 			node.clock.RunFor(discoveryTime)
-			require.Less(t, node.getLatencyQuantile(1), 5*throttleSlice/4)
-			node.latencies = nil
+			if strings.Contains(test.name, "throttle") {
+				require.Less(t, node.getLatencyQuantile(1), 5*throttleSlice/4)
+				node.latencies = nil
+			}
 			node.clock.RunFor(duration - discoveryTime)
 			rate := node.getBytes(test.class) / duration.Seconds() / mebibyte
 			p99, p999 := node.getLatencyQuantile(0.99), node.getLatencyQuantile(0.999)
