@@ -81,7 +81,7 @@ The serial share is of the process's CPU. Rates are totals of three nodes.
 | Shards copy their own WAL records | | Not measured by itself. The copy was 0.8% with random values |
 | Socket readers and writers take shards | Telemetry; 8 | The parallel phase 52 to 33% of the time; 267,000 to 310,000/s |
 | Four shards per core instead of two | Telemetry; 8 | 311,000 to 322,000/s, with twice the threads woken; within the noise |
-| Threads only from 384 units of work, instead of 192 | | Not measured by itself, and later than the results above |
+| Threads only from 384 units of work, instead of 192 | Telemetry; six nodes at 55,000/s on 16 cores, 89% busy (diagnosis) | None shown: a p99 of 49 to 69 ms, against 40 to 55 before it and 62 to 63 without shards, at 150 to 155 µs. It is later than the results above |
 | The backlog's bounds scale with the rate | | Not measured by itself; see below |
 | Sync bases are encoded on shards | | Not measured by itself. With 200 producers per group they were 4.6%, a fifth of the serial share |
 
