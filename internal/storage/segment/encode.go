@@ -127,6 +127,9 @@ func EncodeEmptyBlock(lost Range, appendTime int64) Block {
 
 // encodeBlock returns block with the concatenated batches raw as its content.
 func (o Options) encodeBlock(block Block, raw []byte, bestCodec byte) Block {
+	if bestCodec != codecRaw && isIncompressible([]Batch{{Data: raw}}, len(raw)) {
+		bestCodec = codecRaw
+	}
 	block.RawBytes = len(raw)
 	block, _ = o.encodeParts([]Block{block}, raw, bestCodec)
 	return block

@@ -21,20 +21,25 @@ func isIncompressible(batches []Batch, totalBytes int) bool {
 
 // measureCollisionExcess returns the probability that two sampled bytes are equal, times 256, minus 1.
 func measureCollisionExcess(batches []Batch, totalBytes int) float64 {
-	var counts [256]int
 	var random rand.PCG // evenly spaced samples could all miss the headers of equally long records
-	stride, batchStart, sampleCount, collisionCount := totalBytes/sampleRunCount, 0, 0, 0
-	for run := range sampleRunCount {
-		position := run*stride + int(random.Uint64()%uint64(stride-sampleRunBytes+1))
+	var runs [sampleRunCount][sampleRunBytes]byte
+	stride, batchStart := totalBytes/sampleRunCount, 0
+	for index := range runs { // This loop only loads, so that its cache misses overlap.
+		position := index*stride + int(random.Uint64()>>32*uint64(stride-sampleRunBytes+1)>>32)
 		for position >= batchStart+len(batches[0].Data) {
 			batchStart, batches = batchStart+len(batches[0].Data), batches[1:]
 		}
-		rest := batches[0].Data[position-batchStart:]
-		for _, value := range rest[:min(len(rest), sampleRunBytes)] {
+		data := batches[0].Data
+		runs[index] = [sampleRunBytes]byte(data[min(position-batchStart, len(data)-sampleRunBytes):])
+	}
+	var counts [256]int
+	collisionCount := 0
+	for _, run := range &runs {
+		for _, value := range run {
 			collisionCount += counts[value]
 			counts[value]++
-			sampleCount++
 		}
 	}
-	return float64(collisionCount)*256/float64(sampleCount*(sampleCount-1)/2) - 1
+	const sampleCount = sampleRunCount * sampleRunBytes
+	return float64(collisionCount)*256/(sampleCount*(sampleCount-1)/2) - 1
 }

@@ -66,7 +66,8 @@ func TestOnlyBatchesThatLookRandomSkipTheColumns(t *testing.T) {
 		batches, raw := buildLargeBatches(test.batchCount, test.recordCount, test.textBytes)
 		blocks := columnarOptions.EncodeBlocks(batches, true)
 		requireBlocksHold(t, blocks, raw)
-		for _, block := range blocks {
+		reencoded := columnarOptions.encodeBlock(Block{}, raw, codecColumnar)
+		for _, block := range append(blocks, reencoded) {
 			require.Equal(t, test.expectedCodec, block.getCodec(), "%+v", test)
 		}
 	}
