@@ -91,6 +91,8 @@ None of them reaches a third.
 
 ## Encoding each block once: not built
 
+A batch that fills a block by itself is the [exception](large-batches.md).
+
 A follower could take the leader's block, and compare the block's XXH3 with that of its own batches instead of encoding them.
 
 | Per append, at 25,000/s | Today, measured | Encoded once, computed |
