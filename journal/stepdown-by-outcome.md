@@ -13,7 +13,7 @@ A node that stalled for 100 to 350 ms every 1.5 s kept its groups, and clients k
 
 The inputs existed already: the lateness of each tick, and the pings on the live lane. A wait counts from its start until two thirds of the target
 before its end. A link counts by its excess over its recent minimum, and the node takes the lower median of its links. The local disk is no input,
-because two followers commit without it; a disk that stays slow is still `overload`.
+because two followers commit without it, except [while an overload lasts](#overload-is-judged-by-the-outcome-too).
 
 A leader omits its two worst seconds, and a successor omits nothing. That asymmetry keeps a common fault from moving groups at its
 onset, when one node has had three stalls and another two. Windows of 10 and 30 s find frequent and rare stalls.
@@ -41,6 +41,27 @@ A node that becomes unfit within a minute of receiving a group keeps it for that
 `gray_rack`, ended at 58 s, at 10,000 appends/s from 600 producers: the stalling node became unfit 4.3 s after its first stall, and led nothing 0.5 s later.
 No group moved twice. **The p99 of 50 ms is not shown.** It was 301 to 872 ms before the first stall and 109 to 327 ms from 35 s, while the load generator itself
 was 30 to 394 ms late. The workload has yet to run on a quiet machine.
+
+## Overload is judged by the outcome too
+
+Two runs of 8 KB records at 47% of the disks changed 20 and 33 leaders for `overload`. CPU steal was the first guess, and was wrong: it was 0 to 3% at those times.
+The logs show one node after another with a delay of 50 to 260 ms, for 1.2 to 4.7 s each. The detector fired after 1.2 s and compared that delay with the peers'
+delay at that moment. In the first run, the node gave up all its groups as its episode of 1.4 s ended. What caused the episodes was not examined.
+
+The detector now decides no transfer for slowness. Its slow samples count as misses, and the node must be unfit, which takes three seconds with misses.
+
+| Rule, with a disk delay of 120 ms on each node in turn | Episodes of 1.5 s | Of 2.5 s |
+|---|---|---|
+| The detector alone | Groups move | Not run |
+| Slow samples are misses like any other | None moves | Groups move, some after the episode has ended |
+| They count only until 400 ms after the last one | None moves | The groups of one node move |
+| **Until 200 ms after it** | None moves | None moves |
+
+The cost is that a disk that stays slow loses its groups within 5 s, where it took under 2. Episodes of over about 3 s still move groups, and the second run had two of those.
+
+The reverse error had the same origin. In a run of `gray_rack` on a saturated host, the stalling node missed 14 to 22% of the time and kept its groups, because the detector's
+lower threshold called every successor busy. That threshold now matters only to a node that was overloaded itself, whose load would move with its groups.
+With pauses of 18 to 24 ms on both peers, a stalling node kept its groups before, and now leads nothing after 10 s. Neither change was measured with processes.
 
 ## Moving the clients
 
@@ -86,5 +107,4 @@ with the other nodes drained.
 - **The older detectors remain.** The sample histories also extend timeouts, set the WAL's priority and fill the heartbeats that 0.4.0 reads. `LinkProber`
   finds a narrow link, which a node without groups does not fill, and a transfer cannot pass its queue.
 - **Loss on client links alone is not measured.** The sockets' retransmission counters would show only the direction toward the client, and nothing on a node without groups.
-- **Busy successors take nothing.** In a run of `gray_rack` whose p99 was over 400 ms before any fault, the stalling node missed 14 to 22% of the time and kept its groups.
 - In a mixed cluster, a node of 0.4.0 that stalls keeps its groups, and a new node does not detect its own packet loss if most of its peers are old.

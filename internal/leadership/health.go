@@ -178,6 +178,8 @@ type Monitor struct {
 	overloadMemoryEnd              time.Duration
 	queueingMemoryEnd              time.Duration
 	loopMisses                     MissMeter
+	overloadMisses                 MissMeter     // loopMisses, and the slow samples of an overload
+	overloadMissEnd                time.Duration // until when judgeOutcome reads overloadMisses
 	outcome                        outcome
 	fullHeadroomTime               time.Duration // when HeadroomAge reaches its bound
 }
@@ -200,6 +202,7 @@ func (m *Monitor) ObserveLoopDelay(delay time.Duration) {
 // meanwhile, which no time that starts at their admission shows.
 func (m *Monitor) ObserveLoopWait(now, wait, latencyTarget time.Duration) {
 	m.loopMisses.ObserveWait(now, wait, latencyTarget)
+	m.overloadMisses.ObserveWait(now, wait, latencyTarget)
 }
 
 // GetTimeoutExtension returns how much longer than usual this node should wait for a peer or its own disk. A
@@ -239,6 +242,10 @@ func (m *Monitor) UpdateHealth(now time.Duration, c Conditions) Health {
 		}
 		slowCount := m.slow.countSamples()
 		m.isOverloaded = slowCount >= overloadEnterCount || m.isOverloaded && slowCount > overloadExitCount
+		if m.isOverloaded && delay > c.LatencyTarget/2 {
+			m.overloadMisses.ObserveWait(now, elapsed+getStageLimit(c.LatencyTarget), c.LatencyTarget) // the whole sample
+			m.overloadMissEnd = now + 2*sampleInterval
+		}
 	}
 	if m.busy.countSamples() >= busyCount || m.shedding.countSamples() >= overloadExitCount {
 		m.fullHeadroomTime = now + maxHeadroomAge

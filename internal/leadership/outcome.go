@@ -84,7 +84,12 @@ func getOwnLinkShare(now time.Duration, peers []PeerOutcome) (share MissShare, h
 // JudgeOutcome updates the node's miss share and each element's MissShare. It is called once per MissInterval. An
 // unfit node's election backoff runs from its last miss.
 func (m *Monitor) JudgeOutcome(now time.Duration, peers []PeerOutcome) (missShare float64, isUnfit bool) {
-	m.outcome = judgeOutcome(now, &m.loopMisses, peers, now < max(m.overloadMemoryEnd, m.queueingMemoryEnd))
+	// Followers commit without this node's disk, so its delay counts only while an overload lasts.
+	misses := &m.loopMisses
+	if now < m.overloadMissEnd {
+		misses = &m.overloadMisses
+	}
+	m.outcome = judgeOutcome(now, misses, peers, now < max(m.overloadMemoryEnd, m.queueingMemoryEnd))
 	switch {
 	case !m.outcome.isUnfit:
 	case !m.IsActive(now):

@@ -211,15 +211,15 @@ func hasHeadroom(_ ids.Node, health *Health) bool {
 	return !health.WasOverloaded && !health.IsInElectionBackoff && health.HeadroomAge >= minHeadroomAge
 }
 
-// isFaster reports whether a peer would serve the groups of this overloaded node clearly better.
-func (r *round) isFaster(node ids.Node, health *Health) bool {
-	return hasHeadroom(node, health) && health.IsMuchFasterThan(r.Self)
-}
-
-// missesLess reports whether a peer would serve the groups of this unfit node clearly better. An unfit peer is in its
-// election backoff, so unfit nodes do not pass groups among themselves.
+// missesLess reports whether this node is unfit, and a peer would serve its groups clearly better. An unfit peer is in
+// its election backoff, so unfit nodes do not pass groups among themselves.
 func (r *round) missesLess(node ids.Node, health *Health) bool {
-	return hasHeadroom(node, health) && missRatio*health.MissShare < r.Self.UnfitShare
+	// The load may be the cause of an overloaded node's misses, and moves with the groups.
+	if r.Self.WasOverloaded && (r.mustKeepLoad || !hasHeadroom(node, health)) ||
+		r.Self.IsOverloaded && !health.IsMuchFasterThan(r.Self) {
+		return false
+	}
+	return !health.WasOverloaded && !health.IsInElectionBackoff && missRatio*health.MissShare < r.Self.UnfitShare
 }
 
 // isOverloadCommon reports that most of the possible successors have no headroom either. The few others would
@@ -308,7 +308,7 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 	case group.IsRemoved:
 		decision.Reason = ReasonRemoval
 	case r.Self.IsOverloaded:
-		decision.Reason, isAcceptable = ReasonOverload, r.isFaster
+		decision.Reason, isAcceptable = ReasonOverload, r.missesLess
 	case len(group.FasterLeaders) > 0:
 		decision.Reason, isAcceptable = ReasonSlowLink, func(node ids.Node, health *Health) bool {
 			// Three probes can pass a link that loses as many packets as this node's, so the miss shares must agree.
@@ -320,7 +320,7 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 	case ((r.Self.IsShedding && group.IsThrottled) || r.Self.IsQueueing) && r.isConcentrated(group):
 		// The peer must end with less traffic than this node, so a single flooded group stays where it is.
 		decision.Reason, isAcceptable = ReasonOverload, func(node ids.Node, health *Health) bool {
-			return hasHeadroom(node, health) && !health.WasQueueing &&
+			return !r.mustKeepLoad && hasHeadroom(node, health) && !health.WasQueueing &&
 				health.BytesPerSecond+group.BytesPerSecond/2 < r.keptBytesPerSecond-group.BytesPerSecond
 		}
 	case group.HasGap:
@@ -356,7 +356,7 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		return decision
 	}
 	isPaced := decision.Reason == ReasonOverload || decision.Reason == ReasonLatency
-	if isPaced && r.mustKeepLoad || r.chooseSuccessor(group, isAcceptable) == ids.NoNode {
+	if r.chooseSuccessor(group, isAcceptable) == ids.NoNode {
 		decision.Hold = HoldNoSuccessor
 		return decision
 	}

@@ -29,7 +29,7 @@ type clusterModel struct {
 
 var (
 	wellHealth       = Health{HeadroomAge: maxHeadroomAge, Delay: 2 * time.Millisecond}
-	overloadedHealth = Health{IsOverloaded: true, WasOverloaded: true, Delay: 100 * time.Millisecond}
+	overloadedHealth = Health{IsOverloaded: true, WasOverloaded: true, Delay: 100 * time.Millisecond, UnfitShare: 0.5}
 	sheddingHealth   = Health{IsShedding: true, WasOverloaded: true, Delay: 2 * time.Millisecond}
 )
 
@@ -235,7 +235,7 @@ func TestIdleGroupsAndFailedDisksMoveAtOnce(t *testing.T) {
 
 func TestBacklogAloneMovesNoLeader(t *testing.T) {
 	c := newClusterModel(30)
-	c.healths[0] = Health{IsOverloaded: true, WasOverloaded: true, Delay: 2 * wellHealth.Delay, Pressure: 0.9}
+	c.healths[0] = Health{IsOverloaded: true, WasOverloaded: true, Delay: 2 * wellHealth.Delay, Pressure: 0.9, UnfitShare: 0.5}
 	c.runFor(time.Minute)
 	require.Empty(t, c.transfers)
 	require.Positive(t, c.holds[HoldNoSuccessor])

@@ -190,7 +190,11 @@ func (p *producer) sendAttempt(a *appendModel) {
 	request.Done = func(result node.AppendResult) {
 		finish()
 		// The model learns of the commit at the end of the node's batch.
-		c.scheduler.After(c.profile.networkDelay, func() { p.handleResult(a, target, result) })
+		delay := c.profile.networkDelay
+		if rate := target.uplink.clientRetransmissionRate; rate > 0 && c.drawChance(rate) {
+			delay += retransmissionTimeout
+		}
+		c.scheduler.After(delay, func() { p.handleResult(a, target, result) })
 	}
 	target.observeAppend(request)
 	target.node.Append(request)

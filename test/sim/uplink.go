@@ -21,6 +21,8 @@ type uplink struct {
 	idleTime       time.Duration
 	// retransmissionRate is the share of frames that TCP delivers after retransmissionTimeout, ahead of the later ones.
 	retransmissionRate float64
+	// clientRetransmissionRate is that share of the responses to producers.
+	clientRetransmissionRate float64
 	// hasDeepQueue keeps the frames that a lane with a long delay would drop.
 	hasDeepQueue bool
 }
