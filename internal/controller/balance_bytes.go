@@ -94,10 +94,6 @@ func (b *byteBalancer) isOverloaded(s *server) bool {
 		})
 }
 
-func (b *byteBalancer) canReceive(s *server) bool {
-	return s.isAlive && s.State == NodeActive && !s.isFull && !s.isFailed && !b.isBusy(s)
-}
-
 // offloadReplica makes the move that leaves the higher load of its two servers lowest, if any is worth it. A leader
 // whose replica moves transfers its leadership first, under the usual limit of one change per minute.
 func (b *byteBalancer) offloadReplica(source *server, isLeader bool) bool {
@@ -110,7 +106,7 @@ func (b *byteBalancer) offloadReplica(source *server, isLeader bool) bool {
 		}
 		moved := b.groupLoads[group]
 		for _, target := range b.ring {
-			if !b.isNear(source, target) || !b.canReceive(target) || !b.canMove(group, source, target) {
+			if !b.isNear(source, target) || !b.isBalancingTarget(target) || !b.canMove(group, source, target) {
 				continue
 			}
 			targetLoad := b.getLoadAfter(target, moved, 1).getMax()

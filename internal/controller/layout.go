@@ -24,6 +24,8 @@ type server struct {
 	isAlive   bool
 	isFull    bool // see View.FullNodes
 	isFailed  bool // see View.FailedNodes
+	// lacksSoleReplica means that a group whose only voter it is has no leader, as when its volume is not mounted.
+	lacksSoleReplica bool
 	// isEligible means that the node keeps its replicas: it is neither leaving nor dead for too long.
 	isEligible     bool
 	groups         []*placedGroup // data groups only
@@ -34,6 +36,12 @@ type server struct {
 
 // getReplicaCount returns the load that balancing by count sees.
 func (s *server) getReplicaCount() int { return len(s.groups) + s.offloadedCount }
+
+// isBalancingTarget reports whether s may receive a replica that need not move. One that it stored on an empty mount
+// point would be hidden when its volume returns.
+func (l *layout) isBalancingTarget(s *server) bool {
+	return s.isAlive && s.State == NodeActive && !s.isFull && !s.isFailed && !s.lacksSoleReplica && !l.isBusy(s)
+}
 
 // placedGroup is a group with the placement that is being planned.
 type placedGroup struct {
@@ -101,6 +109,9 @@ func newLayout(catalog *Catalog, view View) *layout {
 			}
 		}
 		group.setServers(servers)
+		if len(servers) == 1 && group.view.Leader == ids.NoNode {
+			servers[0].lacksSoleReplica = true
+		}
 		group.assigned = l.findAssignedServers(group)
 		for _, stored := range group.Offloads {
 			voter, origin := l.servers[stored.Voter], l.servers[stored.Origin]

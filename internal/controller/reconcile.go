@@ -80,7 +80,7 @@ func (l *layout) rebalance() {
 	isFilling := func(s *server) bool { return s.isAlive && s.incomingBytes > 0 && isBelowMean(s) }
 	l.balanceLoad(balancePolicy{
 		isWorthMoving: func(source, target *server) bool {
-			return target.State == NodeActive && !target.isFull && !target.isFailed && !l.isBusy(target) &&
+			return l.isBalancingTarget(target) &&
 				compareAfterMove(target, target.getReplicaCount(), source, source.getReplicaCount()-source.getReplicaCount()/imbalanceDivisor) < 0 &&
 				(isBelowMean(target) || !slices.ContainsFunc(l.ring, isFilling))
 		},
