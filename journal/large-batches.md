@@ -34,7 +34,7 @@ The six writes are a WAL and a segment on each replica. The allocations are a fr
 
 ## Changes
 
-**1. The leader encodes a large batch once** (`raft/columnar_entry.go`). [leader-compression](leader-compression.md) rejected encoding once, because blocks would be sent
+**1. The leader encodes a large batch once** (`largebatch`). [leader-compression](leader-compression.md) rejected encoding once, because blocks would be sent
 besides the entries, and followers would have to flush at the leader's boundaries. Neither holds for a batch that fills a block by itself: its columnar
 encoding is the entry, in messages and WALs, and later the block's payload. A follower's decoding, with the XXH3 check, is its verification.
 One encoding and three decodings replace three of each and three LZ4 passes, and peers and WALs get a fifteenth of the bytes.

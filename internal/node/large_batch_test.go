@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/batch"
-	"pacelog/internal/raft"
+	"pacelog/internal/largebatch"
 	"pacelog/internal/version"
 )
 
@@ -47,7 +47,7 @@ func TestLargeBatchIsEncodedByItsLeaderFromVersion5On(t *testing.T) {
 	for _, clusterVersion := range []version.Cluster{version.Cluster4, version.Cluster5} {
 		s := newLargeBatchScenario(t, clusterVersion)
 		s.appendBatch(1)
-		s.appendBatch(raft.MinColumnarBytes)
+		s.appendBatch(largebatch.MinBytes)
 		s.runFor(100 * time.Millisecond)
 		for _, m := range s.members {
 			hasEncoding := false
@@ -65,7 +65,7 @@ func TestLargeBatchesSurviveReplayFailoverAndFlush(t *testing.T) {
 	t.Parallel()
 	s := newLargeBatchScenario(t, version.NewestCluster)
 	s.appendBatch(1)
-	s.appendBatch(raft.MinColumnarBytes)
+	s.appendBatch(largebatch.MinBytes)
 	s.cutPower(s.members...) // only the WALs have the batch
 	s.start(s.members...)
 	s.requireConvergence(s.values...)
@@ -73,13 +73,13 @@ func TestLargeBatchesSurviveReplayFailoverAndFlush(t *testing.T) {
 	leader := s.findLeader()
 	follower := s.members[slices.IndexFunc(s.members, func(m *testMember) bool { return m != leader })]
 	s.cutPower(follower)
-	for _, size := range []int{1, 700 << 10, 1000, raft.MinColumnarBytes} { // one exceeds two messages
+	for _, size := range []int{1, 700 << 10, 1000, largebatch.MinBytes} { // one exceeds two messages
 		s.appendBatch(size)
 	}
 	s.cutPower(leader)
 	s.start(follower) // it gets the encodings from a replica that has received them itself
 	for range 3 {
-		s.appendBatch(raft.MinColumnarBytes)
+		s.appendBatch(largebatch.MinBytes)
 	}
 	s.start(leader)
 	s.requireConvergence(s.values...)

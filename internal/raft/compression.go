@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pacelog/internal/delta"
+	"pacelog/internal/largebatch"
 )
 
 // The leader compresses an entry once, and the followers and all WALs get that encoding. Each of those streams carries
@@ -29,7 +30,7 @@ type compressedData struct {
 	encoded []byte
 	// dictionary is nil in a decoded entry that came without one, until expandEntries.
 	dictionary *delta.Dictionary
-	isColumnar bool // see columnar_entry.go; such an encoding has no dictionary
+	isColumnar bool // see largebatch; such an encoding has no dictionary
 }
 
 // releaseFrame drops an encoding that aliases the buffer from which it was decoded.
@@ -64,22 +65,30 @@ func (s *savedDictionary) addCopy(dictionary *delta.Dictionary, sequence uint64)
 	return true
 }
 
-// PrepareDraft starts most of the work of ProposeCompressed; see Draft.Wait. Any goroutine may call it. It may block
-// for data of MinColumnarBytes or more.
-func (g *Group) PrepareDraft(data []byte) Draft {
-	return Draft{g.compressor.PrepareDraft(data), g.drafter.startDraft(data)}
-}
+// PrepareDraft does most of the work of ProposeCompressed. Any goroutine may call it.
+func (g *Group) PrepareDraft(data []byte) delta.Draft { return g.compressor.PrepareDraft(data) }
 
 // ProposeCompressed is Propose for an entry that may be stored and sent compressed, which needs cluster version 3.
 // Its data may become part of the dictionary of later entries.
-func (g *Group) ProposeCompressed(entry Entry, draft Draft) uint64 {
-	if encoded := g.drafter.encodeEntry(entry.Data, draft.columnar); encoded != nil {
-		entry.compressed = compressedData{encoded: encoded, isColumnar: true}
-	} else {
-		entry.compressed.encoded, entry.compressed.dictionary = g.compressor.Compress(entry.Data, draft.delta)
-	}
+func (g *Group) ProposeCompressed(entry Entry, draft delta.Draft) uint64 {
+	entry.compressed.encoded, entry.compressed.dictionary = g.compressor.Compress(entry.Data, draft)
 	g.dictionaries.lastUse = g.host.Now()
 	return g.Propose(entry)
+}
+
+// ProposeColumnar is Propose for an entry whose data has the largebatch encoding encoded, which needs cluster version 5.
+func (g *Group) ProposeColumnar(entry Entry, encoded []byte) uint64 {
+	entry.compressed = compressedData{encoded: encoded, isColumnar: true}
+	g.dictionaries.lastUse = g.host.Now()
+	return g.Propose(entry)
+}
+
+// GetColumnar returns nil, or the verified payload of a columnar block that holds Data.
+func (e *Entry) GetColumnar() []byte {
+	if !e.compressed.isColumnar {
+		return nil
+	}
+	return largebatch.GetPayload(e.compressed.encoded)
 }
 
 // DiscardDictionary keeps the data of all entries so far out of later entries.
@@ -107,7 +116,7 @@ func (d *dictionaries) expandEntries(entries []Entry, maxBytes int) []Entry {
 			continue
 		}
 		if compressed.isColumnar {
-			data, err := decodeColumnarEntry(compressed.encoded)
+			data, err := largebatch.Decode(compressed.encoded)
 			if maxBytes -= len(data); err != nil || maxBytes < 0 && i > 0 {
 				return entries[:i]
 			}

@@ -83,7 +83,7 @@ func TestFollowersKeepTheDictionaryDuringLargeEntries(t *testing.T) {
 	leader := c.nodes[1]
 	leader.proposeSimilar(20)
 	for range 8 {
-		leader.ProposeCompressed(Entry{Kind: FirstUserEntry, Data: make([]byte, delta.MaxRawBytes+1)}, Draft{})
+		leader.ProposeCompressed(Entry{Kind: FirstUserEntry, Data: make([]byte, delta.MaxRawBytes+1)}, delta.Draft{})
 		c.runFor(dictionaryTimeout / 2)
 	}
 	leader.proposeSimilar(1)

@@ -174,7 +174,6 @@ type Group struct {
 	deferred       []deferredMessage
 	dictionaries   dictionaries
 	compressor     delta.Compressor // empty except in the Leader role
-	drafter        columnarDrafter
 
 	// See needsPreviousTerms.
 	lastSavedTerm, termStartSequence uint64

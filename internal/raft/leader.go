@@ -84,7 +84,6 @@ func (g *Group) stopLeading() {
 		f.setInflightBytes(0)
 	}
 	g.DiscardDictionary()
-	g.drafter.isAllowed.Store(false)
 	g.leader = nil
 	g.follower.lag.caughtUpTime = g.host.Now()
 }

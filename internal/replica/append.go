@@ -7,7 +7,6 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/raft"
-	"pacelog/internal/version"
 )
 
 // Outcomes of a proposal that did not commit.
@@ -38,7 +37,7 @@ func (f CompleterFunc) Complete(outcome Outcome) { f(outcome) }
 type Proposal struct {
 	Batch       batch.Batch
 	Fingerprint batch.Fingerprints
-	Draft       raft.Draft // from PrepareDraft, or zero
+	Draft       Draft // from PrepareDraft, or zero
 	Named       *NamedProducer
 	Owner       uint64
 	GroupCount  int // as in NamedProducer, if Named is nil
@@ -151,9 +150,6 @@ func classifyUnproposed(outcome Outcome, isPending bool) Deduplication {
 	return result
 }
 
-// PrepareDraft compresses a batch for its proposal. Any goroutine may call it.
-func (r *Replica) PrepareDraft(data batch.Batch) raft.Draft { return r.consensus.PrepareDraft(data) }
-
 // Propose assigns the offsets of a NewBatch and adds it to the log. p.Completer gets the outcome later.
 func (r *Replica) Propose(p *Proposal, checked *Deduplication) {
 	r.proposeRestore(checked.known)
@@ -166,16 +162,7 @@ func (r *Replica) Propose(p *Proposal, checked *Deduplication) {
 	}
 	kind, data := encodeBatchEntry(p.Batch, p.Named)
 	entry := raft.Entry{Kind: kind, Time: r.host.GetAppendTime().UnixMilli(), Owner: p.Owner, Data: data, Fingerprint: uint64(checked.fingerprint)}
-	var index uint64
-	// The catalog is small, and mixes the secrets of all users.
-	if r.proposedClusterVersion >= version.Cluster3 && r.host.CanFillDisk() {
-		if r.proposedClusterVersion >= version.Cluster5 {
-			r.consensus.AllowColumnar()
-		}
-		index = r.consensus.ProposeCompressed(entry, p.Draft)
-	} else {
-		index = r.consensus.Propose(entry)
-	}
+	index := r.proposeWithDraft(entry, p.Draft)
 	r.recordPending(p.Batch, &checked.incoming, index)
 	r.waiters = append(r.waiters, waiter{index, term, p.Deadline, Outcome{BaseOffset: offset}, true, p.Completer})
 }

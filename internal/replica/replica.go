@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/largebatch"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/producerstore"
 	"pacelog/internal/storage/segment"
@@ -42,6 +43,7 @@ type Host interface {
 // Replica belongs to the node's loop.
 type Replica struct {
 	consensus     *raft.Group
+	drafter       largebatch.Drafter // enabled from a proposal until the next leader's first entry
 	host          Host
 	state         State
 	producers     producerTable
@@ -142,6 +144,7 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 	case entryBegin:
 		r.state.open.applyBegin(entry)
 	case raft.EntryLeader:
+		r.drafter.SetEnabled(false)
 		r.applyLeaderChange(entry)
 	case raft.EntryMembership: // consensus applies it
 	default:

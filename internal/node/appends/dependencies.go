@@ -11,7 +11,7 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/routing"
-	"pacelog/internal/raft"
+	"pacelog/internal/replica"
 	"pacelog/internal/version"
 )
 
@@ -49,7 +49,7 @@ type Peers interface {
 
 // Groups is implemented by group.Table.
 type Groups interface {
-	PrepareDraft(id ids.Group, data batch.Batch) raft.Draft
+	PrepareDraft(id ids.Group, data batch.Batch) replica.Draft
 	FindGroup(id ids.Group) *group.Group
 	GetMissingGroupError(id ids.Group) error
 	GetShard(id ids.Group) *group.Shard

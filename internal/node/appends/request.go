@@ -7,7 +7,6 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/admission"
 	"pacelog/internal/node/group"
-	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 )
 
@@ -51,7 +50,7 @@ type Request struct {
 
 	service                 *Service
 	group                   *group.Group
-	draft                   raft.Draft
+	draft                   replica.Draft
 	arrivalTime             time.Duration
 	firstAttemptTime        time.Duration // of an earlier append that has expired in the queue, or 0
 	retryDelay              time.Duration

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/largebatch"
 	"pacelog/internal/node/admission"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
@@ -27,11 +28,11 @@ const (
 )
 
 // Append admits requests in order. The slice may be reused once Append returns. It compresses their batches first, and may
-// block for a client's batch of raft.MinColumnarBytes or more.
+// block for a client's batch of largebatch.MinBytes or more.
 func (s *Service) Append(requests ...*Request) {
 	for _, request := range requests {
 		// A named producer's entry is more than its batch. A coordinator, which sets RequiredTerm, may be on the loop.
-		if request.Producer == nil && (request.RequiredTerm == 0 || len(request.Batch) < raft.MinColumnarBytes) {
+		if request.Producer == nil && (request.RequiredTerm == 0 || len(request.Batch) < largebatch.MinBytes) {
 			request.draft = s.Groups.PrepareDraft(request.Group, request.Batch)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/node/walwriter"
-	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 )
 
@@ -35,11 +34,11 @@ func (t *Table) DecodeGroup(base walwriter.Record) (*Group, error) {
 func (t *Table) FindGroup(id ids.Group) *Group { return t.groups[id] }
 
 // PrepareDraft is that of the group's replica, if there is one. Any goroutine may call it.
-func (t *Table) PrepareDraft(id ids.Group, data batch.Batch) raft.Draft {
+func (t *Table) PrepareDraft(id ids.Group, data batch.Batch) replica.Draft {
 	if found, isFound := t.published.Load(id); isFound {
 		return found.(*replica.Replica).PrepareDraft(data)
 	}
-	return raft.Draft{}
+	return replica.Draft{}
 }
 
 // UnregisterGroup leaves earlier results of ListGroups intact, so it may be called while iterating over one.
