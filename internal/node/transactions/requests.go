@@ -203,7 +203,7 @@ func (s *Service) EndTransaction(end EndRequest, done func(Producer, error)) {
 	s.postRequest(&request{
 		id: end.ID, done: func(err error) { done(next, err) },
 		attempt: func(p *partition, e *entry) (bool, error) {
-			if !end.BumpsEpoch && end.Producer == e.producer {
+			if !end.BumpsEpoch && (end.Producer == e.producer || e.hasTimedOut(end.Producer)) {
 				if end.ConnectionTime < e.connectionTime {
 					return false, nodeerr.ErrOutdatedConnection
 				}

@@ -72,6 +72,11 @@ func (s *state) hasEndedInEpoch() bool {
 	return s.ended.Serial != 0 && Producer{s.ended.ProducerID, s.ended.Epoch} == s.producer
 }
 
+// hasTimedOut reports whether a timeout has fenced producer, and no InitProducerId has returned the new epoch.
+func (s *state) hasTimedOut(producer Producer) bool {
+	return producer != NoProducer && producer == s.previous && s.bumpCause == bumpedByTimeout
+}
+
 func (s *state) bumpEpoch(env environment, cause bumpCause) {
 	s.previous, s.bumpCause = s.producer, cause
 	if s.producer.Epoch++; s.producer.Epoch == math.MaxInt16 { // Clients expect to be able to add one themselves.
@@ -90,6 +95,9 @@ func (s *state) endOngoing(isCommit bool) {
 func (s *state) initProducer(env environment, expected Producer, owner uint64, timeout time.Duration) (isChanged bool, err error) {
 	switch {
 	case s.producer == NoProducer:
+	case s.hasTimedOut(expected):
+		s.bumpCause = bumpedByInit // The client now has the new epoch, so a delayed abort must not revert it.
+		return true, nil
 	case expected != NoProducer && expected == s.previous:
 		return false, nil
 	case expected != NoProducer && expected != s.producer:
@@ -144,6 +152,11 @@ func (s *state) checkGroup(producer Producer, id ids.Group) error {
 // endTransaction decides the outcome. With bumpsEpoch (transaction protocol version 2), each transaction has its own epoch.
 func (s *state) endTransaction(env environment, producer Producer, isCommit, bumpsEpoch bool) (isChanged bool, err error) {
 	switch {
+	case s.hasTimedOut(producer) && !isCommit && !bumpsEpoch && !s.isOngoing():
+		// The response of version 1 cannot carry the new epoch. The old one was fenced only so that its client could not
+		// commit the rest of the aborted transaction, so it is valid again.
+		s.producer, s.previous = s.previous, NoProducer
+		return true, nil
 	case producer == s.previous && producer != NoProducer:
 		return false, s.checkRepeatedEnd(isCommit)
 	case producer != s.producer:

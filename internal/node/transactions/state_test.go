@@ -126,6 +126,24 @@ func TestProducerCanAbortButNotCommitAfterItsTimeout(t *testing.T) {
 	require.Equal(t, Producer{producer.ID, 1}, s.producer)
 }
 
+func TestAbortOfVersion1AfterATimeoutRestoresTheEpoch(t *testing.T) {
+	s := newTestState(t)
+	producer := s.begin()
+	s.abortForTimeout(s)
+	require.ErrorIs(t, s.runEnd(producer, true, false), replica.ErrFencedEpoch)
+	require.ErrorIs(t, s.reload(s.addGroups(s, "id", producer, []ids.Group{5})), replica.ErrFencedEpoch)
+	require.NoError(t, s.runEnd(producer, false, false))
+	require.NoError(t, s.runEnd(producer, false, false))
+	require.ErrorIs(t, s.runEnd(producer, true, false), nodeerr.ErrTransactionState)
+	require.Equal(t, producer, s.begin())
+
+	s.abortForTimeout(s)
+	require.NoError(t, s.runInit(producer))
+	require.NoError(t, s.runInit(producer))
+	require.ErrorIs(t, s.runEnd(producer, false, false), replica.ErrFencedEpoch, "a delayed abort")
+	require.Equal(t, Producer{producer.ID, 1}, s.producer)
+}
+
 func TestExhaustedEpochGivesANewProducerID(t *testing.T) {
 	s := newTestState(t)
 	s.producer.Epoch = math.MaxInt16 - 1
