@@ -133,7 +133,7 @@ func (c *connection) finishServing(err error) {
 	} else if errors.Is(err, errLoginFailed) {
 		c.auditFailedLogin(err)
 		c.reportFailure(closeLoginFailed, err)
-	} else if errors.Is(err, errOutdatedConnection) {
+	} else if errors.Is(err, errOutdatedConnection) || errors.Is(err, errOutdatedEndTxn) {
 		c.reportFailure(closeOutdatedVersion, err)
 	}
 	c.reportDroppedRecords()

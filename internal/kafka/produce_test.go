@@ -107,13 +107,17 @@ func TestProduceRefusesBadBatchesSeparately(t *testing.T) {
 }
 
 func TestTransactionsAreRefusedBeforeTheUpgradeIsFinalized(t *testing.T) {
-	c := startHarness(t).connect()
+	h := startHarness(t)
+	c := h.connect()
 	request := newProduce(11, testTopic, 0, buildBatch(10))
 	request.TransactionID = new("t")
 	requireCode(t, kerr.InvalidRecord, c.produce(request).ErrorCode)
-	found := exchange[*kmsg.FindCoordinatorResponse](c, &kmsg.FindCoordinatorRequest{Version: 3, CoordinatorKey: "t", CoordinatorType: 1})
-	requireCode(t, kerr.UnsupportedVersion, found.ErrorCode)
-	require.Contains(t, *found.ErrorMessage, "finalize-upgrade")
+	// librdkafka would retry UNSUPPORTED_VERSION until its timeout.
+	for library, expected := range map[string]*kerr.Error{"apache-kafka-java": kerr.UnsupportedVersion, "librdkafka": kerr.TransactionalIDAuthorizationFailed} {
+		found := exchange[*kmsg.FindCoordinatorResponse](h.connectLibrary(library), &kmsg.FindCoordinatorRequest{Version: 3, CoordinatorKey: "t", CoordinatorType: 1})
+		requireCode(t, expected, found.ErrorCode)
+		require.Contains(t, *found.ErrorMessage, "finalize-upgrade")
+	}
 }
 
 func TestFollowerHintsAtTheLeader(t *testing.T) {

@@ -214,6 +214,8 @@ func (c *call) addOffsets(request *kmsg.AddOffsetsToTxnRequest) error {
 	return c.addGroups(request.TransactionalID, transactions.Producer{ID: request.ProducerID, Epoch: request.ProducerEpoch}, []ids.Group{group})
 }
 
+var errOutdatedEndTxn = errors.New("the producer has used a newer connection, so this EndTxn may belong to an earlier transaction; the client must repeat it on a new connection")
+
 // handleEndTxn closes an outdated connection. A client that still uses it repeats the request on a new one.
 func (c *call) handleEndTxn(request *kmsg.EndTxnRequest) error {
 	end := transactions.EndRequest{
@@ -227,7 +229,7 @@ func (c *call) handleEndTxn(request *kmsg.EndTxnRequest) error {
 		})
 	}
 	if errors.Is(err, node.ErrOutdatedConnection) {
-		return errOutdatedConnection
+		return errOutdatedEndTxn
 	} else if err != nil {
 		next = transactions.NoProducer
 	}
