@@ -14,8 +14,21 @@ tells a replacement from a removal. The key is compared, so a collision of hashe
 
 **At the memory limit,** indexed keys stay exact and the others are refused. A scan per lookup would turn one query into gigabytes of reads.
 
-**Partitions.** Only one partition is linearizable. Without `partition`, the first candidate with a record wins, which needs one lookup in the usual case. Comparing
-timestamps would need all candidates to be available, and clients set timestamps.
+**Partitions.** Only one partition is linearizable. The first design took the first candidate with a record, newest partition count first, which needed one lookup
+in the usual case. `TestGetReturnsNoReplacedValueOfAGrownTopic` shows five replaced values that it returned:
+
+| History of the key | Why the first candidate was wrong |
+|---|---|
+| Deleted after a growth, and the tombstone was purged | The value in its earlier partition reappeared |
+| Written only by librdkafka, across a growth | Its earlier partition was Java's current one: a quarter of the keys after a growth from 1 to 2 |
+| Returned to its first partition at a second growth | That partition still had the oldest value |
+| Last written by a producer with outdated metadata | That record was in the earlier partition |
+| Written with both partitioners | Java's partition always won |
+
+Now every candidate is read, and the lookup answers only if one of them can have the newest record. That costs a second lookup for most keys, an index on both
+partitions, and their availability. Choosing by timestamp would always answer, but clients set timestamps, so they can only cause a refusal. Refusing every
+key with two records would end the feature at a topic's first growth. Keeping tombstones forever in a grown topic would cover neither retention nor the other four cases.
+The test for a removed record is coarse: a log start or a compaction point above 0. The purge point would be no better after a day, because it advances without tombstones too.
 
 **Diagnosis, not a benchmark:** one node, one run, on a machine with twice as many busy threads as cores. The group had 2.08 million distinct keys with 1 KB of telemetry each.
 

@@ -42,6 +42,7 @@ var (
 	errFencedEpoch      = errorKind{http.StatusConflict, "fenced_epoch"}
 	errSequenceConflict = errorKind{http.StatusConflict, "sequence_conflict"}
 	errSequenceTooOld   = errorKind{http.StatusConflict, "sequence_too_old"}
+	errAmbiguousKey     = errorKind{http.StatusConflict, "ambiguous_key"}
 	errTooLarge         = errorKind{http.StatusRequestEntityTooLarge, "too_large"}
 	errContentEncoding  = errorKind{http.StatusUnsupportedMediaType, "unsupported_encoding"}
 	errOffsetOutOfRange = errorKind{http.StatusRequestedRangeNotSatisfiable, "offset_out_of_range"}

@@ -5,10 +5,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"hash/crc32"
 	"math"
 	"net/http"
-	"slices"
 	"time"
 
 	"pacelog/internal/auth"
@@ -19,18 +17,6 @@ import (
 )
 
 var latestParameters = []string{"key", "key_base64", "partition", "topic_id", "encoding", "timeout_ms"}
-
-// listLookupPartitions returns the partitions of listKeyPartitions, those of the newest partition count first.
-func listLookupPartitions(topic *controller.Topic, key []byte) (indexes []int) {
-	for _, groupCount := range slices.Backward(slices.Concat(topic.PreviousGroupCounts, []int{len(topic.Groups)})) {
-		for _, index := range []int{mapKey(key, groupCount), int(crc32.ChecksumIEEE(key)) % groupCount} {
-			if !slices.Contains(indexes, index) {
-				indexes = append(indexes, index)
-			}
-		}
-	}
-	return indexes
-}
 
 // getLatestRecord returns the newest committed record of a key.
 func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
@@ -62,37 +48,54 @@ func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, princip
 	if failure != nil {
 		return failure
 	}
-	indexes := []int{int(requestedIndex)}
-	if requestedIndex == noPartition {
-		indexes = listLookupPartitions(topic, key)
-	}
 	c.memory = s.newExchange(s.config.Memory.Responses, w, c.timeout)
 	c.memory.isMultiplexed = r.ProtoMajor > 1
 	defer c.memory.Release()
-	for _, index := range indexes {
-		if c.target, failure = s.getIndexedPartition(topic, int64(index)); failure != nil {
-			return failure
-		}
-		found, failure := c.readLatestRecord(r.Context(), key)
-		if failure := cmp.Or(failure, recheckRight(principal, auth.Consume, topic.Name)); failure != nil {
-			return failure
-		}
-		if found.isTombstone {
-			break
-		}
-		if found.body != nil {
-			body := fmt.Appendf(found.body, `,"topic_id":%q,"partition":%d}`+"\n", formatTopicID(topic), index)
-			s.config.Quotas.Charge(getQuotaClient(controller.Fetched, principal), len(body))
-			writeJSONHeader(w, http.StatusOK)
-			_ = c.memory.sendBody(w, body) // An error means that the client is gone.
-			return nil
-		}
+	var found latestRecord
+	if requestedIndex == noPartition {
+		found, failure = c.searchPartitions(r.Context(), topic, key)
+	} else if c.target, failure = s.getIndexedPartition(topic, requestedIndex); failure == nil {
+		found, failure = c.readLatestRecord(r.Context(), key)
 	}
-	return newError(errUnknownKey, "key %s has no value in topic %q", quoteInput(string(key)), topic.Name)
+	if failure := cmp.Or(failure, recheckRight(principal, auth.Consume, topic.Name)); failure != nil {
+		return failure
+	}
+	if !found.hasRecord || found.isTombstone {
+		return newError(errUnknownKey, "key %s has no value in topic %q", quoteInput(string(key)), topic.Name)
+	}
+	body := fmt.Appendf(found.body, `,"topic_id":%q,"partition":%d}`+"\n", formatTopicID(topic), c.target.index)
+	s.config.Quotas.Charge(getQuotaClient(controller.Fetched, principal), len(body))
+	writeJSONHeader(w, http.StatusOK)
+	_ = c.memory.sendBody(w, body) // An error means that the client is gone.
+	return nil
 }
 
-// latestRecord is the zero value if a partition has no record of the key.
+// searchPartitions reads every partition in which a default partitioner has put key, and leaves c.target at that of the result.
+func (c *cursor) searchPartitions(ctx context.Context, topic *controller.Topic, key []byte) (found latestRecord, failure *apiError) {
+	var candidates []keyCandidate
+	for _, index := range listKeyPartitions(topic, key) {
+		c.target = partition{topic, index}
+		if found, failure = c.readLatestRecord(ctx, key); failure != nil {
+			return latestRecord{}, failure
+		}
+		candidates = append(candidates, keyCandidate{index, found.keyState})
+	}
+	switch indexes := listNewestPartitions(listKeyPlacements(topic, key), candidates); {
+	case len(indexes) == 0:
+		return latestRecord{}, nil
+	case len(indexes) > 1:
+		return latestRecord{}, newError(errAmbiguousKey, "key %s of topic %q may have its newest record in any of the partitions %v; give partition (--group)",
+			quoteInput(string(key)), topic.Name, indexes)
+	case indexes[0] != c.target.index: // The reservation covers only the last body.
+		c.target = partition{topic, indexes[0]}
+		return c.readLatestRecord(ctx, key)
+	}
+	return found, nil
+}
+
+// latestRecord is the result of a lookup in one partition.
 type latestRecord struct {
+	keyState
 	body        []byte // an open JSON object
 	isTombstone bool
 }
@@ -106,12 +109,14 @@ func (c *cursor) readLatestRecord(ctx context.Context, key []byte) (found latest
 		}
 		response, failure := c.runRequest(ctx, groupRequest{kind: keyKind, batch: key})
 		if failure != nil || response.offset == noKeyOffset || response.offset == removedOffset {
-			return latestRecord{}, failure
+			mayHaveRemoved := response.offset != noKeyOffset || response.position.LogStart > 0 || response.position.CompactionPoint > 0
+			return latestRecord{keyState: keyState{mayHaveRemoved: mayHaveRemoved}}, failure
 		}
 		isRead, hasOtherKey := false, false
 		c.nextOffset = response.offset
 		found.body, _, failure = c.readPage(ctx, `{"record":`, pageLimits{maxRecords: 1, maxBytes: 1}, func(buffer []byte, record *batch.Record) []byte {
 			isRead, hasOtherKey, found.isTombstone = record.Offset == response.offset, !bytes.Equal(record.Key, key), record.Value == nil
+			found.keyState = keyState{hasRecord: true, timestampMillis: record.Timestamp}
 			return appendRecordJSON(buffer, record, c.forceBase64)
 		})
 		switch {

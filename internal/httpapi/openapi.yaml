@@ -132,8 +132,9 @@ paths:
       operationId: getLatestRecord
       summary: Get the latest committed record of a key
       description: >-
-        Linearizable within a partition. Without partition, it takes the first partition with a record of the key, among those of the
-        default partitioners of Kafka and then librdkafka, for the newest partition count first. A missing key or a tombstone gives 404 unknown_key.
+        Linearizable within a partition. Without partition, it reads those of the default partitioners of Kafka and librdkafka for
+        every partition count that the topic has had, and gives 409 ambiguous_key unless only one can have the newest record.
+        A missing key or a tombstone gives 404 unknown_key.
       parameters:
         - $ref: "#/components/parameters/topic"
         - {name: key, in: query, description: The key as text. This or key_base64 is required., schema: {type: string}}
@@ -429,6 +430,7 @@ components:
             - fenced_epoch
             - sequence_conflict
             - sequence_too_old
+            - ambiguous_key
             - too_large
             - unsupported_encoding
             - offset_out_of_range

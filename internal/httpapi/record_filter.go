@@ -2,12 +2,9 @@ package httpapi
 
 import (
 	"bytes"
-	"hash/crc32"
 	"math"
-	"slices"
 
 	"pacelog/internal/batch"
-	"pacelog/internal/controller"
 )
 
 // recordFilter selects records one by one, because a log's timestamps need not ascend.
@@ -27,16 +24,4 @@ func (p *parameters) getRecordFilter() recordFilter {
 func (f *recordFilter) matchesRecord(record *batch.Record) bool {
 	hasKey := f.key == nil || record.Key != nil && bytes.Equal(record.Key, f.key)
 	return hasKey && record.Timestamp >= f.minTimestamp && record.Timestamp <= f.maxTimestamp
-}
-
-// listKeyPartitions returns where the default partitioners of Kafka and librdkafka have put key, oldest first.
-func listKeyPartitions(topic *controller.Topic, key []byte) (indexes []int) {
-	for _, groupCount := range slices.Concat(topic.PreviousGroupCounts, []int{len(topic.Groups)}) {
-		for _, index := range []int{mapKey(key, groupCount), int(crc32.ChecksumIEEE(key)) % groupCount} {
-			if !slices.Contains(indexes, index) {
-				indexes = append(indexes, index)
-			}
-		}
-	}
-	return indexes
 }
