@@ -18,6 +18,9 @@ Group records are never rewritten, because compaction could then drop a live gro
 Hidden topics are in the same map as the others. A separate map would hide them by construction, but every lookup of a group's topic would then need a second case, and
 a forgotten one would crash. A forgotten filter can only show a name, because the groups themselves refuse clients.
 
+That guess missed two cases. An HTTP tail took a sealed group for one without a leader, and waited until the purge instead of ending. The admin API checked ACLs against the hidden
+name, so a denial of exactly `pii` did not stop a user with a wider grant from describing or compacting `pii~deleted-5`. Both now resolve a hidden topic as a deleted one with its public name.
+
 ## Stopping a leader that has missed the deletion
 
 A purge is safe because a majority of the voters removes its replicas. Here they stay. A majority that merely knows of the deletion would still acknowledge the

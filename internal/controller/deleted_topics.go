@@ -49,8 +49,13 @@ func IsHiddenName(name string) bool {
 func (t *Topic) IsHidden() bool { return t.Config.IsSealed }
 
 // GetPublicName returns the name under which clients know, knew or will know the topic.
-func (t *Topic) GetPublicName() string {
-	name, _, _ := strings.Cut(t.Name, hiddenNameSeparator)
+func (t *Topic) GetPublicName() string { return trimHiddenSuffix(t.Name) }
+
+// trimHiddenSuffix returns the public name for a hidden topic's name, and any other name as it is.
+func trimHiddenSuffix(name string) string {
+	if publicName, _, _ := strings.Cut(name, hiddenNameSeparator); publicName != name && IsHiddenName(name) {
+		return publicName
+	}
 	return name
 }
 

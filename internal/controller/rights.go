@@ -95,12 +95,12 @@ func (c *Catalog) HasRight(user string, right Right, resourceType ResourceType, 
 	return isAllowed
 }
 
-// IsAllowed is HasRight on a topic, or on the cluster for "".
+// IsAllowed is HasRight on a topic, or on the cluster for "". A hidden topic has the ACLs of its public name.
 func (c *Catalog) IsAllowed(user string, right Right, topic string) bool {
 	if topic == "" {
 		return c.HasRight(user, right, ClusterResource, "")
 	}
-	return c.HasRight(user, right, TopicResource, topic)
+	return c.HasRight(user, right, TopicResource, trimHiddenSuffix(topic))
 }
 
 // CanUseConsumerGroup reports whether user may join a consumer group. Its offsets also take Consume on their topics.

@@ -113,7 +113,7 @@ func (s *Server) runDispatch(ctx context.Context, d *dispatch) (groupResponse, *
 		}
 		failure := convertNodeError(response.err, d.target)
 		mayBeWritten = mayBeWritten || failure.kind == errTimeout || failure.kind == errInternal
-		if s.node.GetCatalog().Groups[d.request.group] == nil {
+		if catalog := s.node.GetCatalog(); catalog.Groups[d.request.group] == nil || catalog.IsHiddenGroup(d.request.group) {
 			if failure = s.checkPartitionAbsent(d.target.topic.Name, 0); failure == nil {
 				failure = newError(errUnknownTopic, "topic %q was deleted", d.target.topic.Name)
 			}
