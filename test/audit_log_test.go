@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,6 +45,11 @@ func TestAuditLogRecordsChangesAndRefusalsWithoutSecrets(t *testing.T) {
 	}
 	clerk.sendUntilAnswered(1, "GET telemetry/partitions/0/records", "", "forbidden")
 	require.Error(t, api.NewClient(cluster.GetURL(1), clerk.client).WithBasicAuth(clerk.user, clerk.password).RevokeUser(ctx, "billing"))
+	request, err := http.NewRequestWithContext(ctx, http.MethodDelete, cluster.GetURL(1)+"/v1/admin/topics/other?purge=true&access_token=s3cret-token", nil)
+	require.NoError(t, err)
+	response, err := cluster.HTTPClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
 	_, err = admin.DeleteTopic(ctx, "telemetry")
 	require.NoError(t, err)
 
@@ -67,6 +73,7 @@ func TestAuditLogRecordsChangesAndRefusalsWithoutSecrets(t *testing.T) {
 			`certificate:admin|CreateTopics|topic:telemetry|failed|`,
 			`certificate:admin|PATCH /v1/admin/topics/{topic}|/v1/admin/topics/telemetry|succeeded|{"set_config":{"retention.ms":"3600000"}}`,
 			`certificate:admin|DeleteTopics|topic:telemetry|succeeded|`,
+			`certificate:admin|DELETE /v1/admin/topics/{topic}|/v1/admin/topics/other|failed|purge=true`,
 			`clerk|Metadata|topic:payroll|denied|`,
 			`clerk|GET /v1/topics/{topic}/partitions/{partition}/records|/v1/topics/telemetry/partitions/0/records|denied|`,
 			`clerk|DELETE /v1/admin/users/{user}|/v1/admin/users/billing|denied|`,

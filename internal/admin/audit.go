@@ -2,8 +2,10 @@ package admin
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"pacelog/internal/api"
@@ -61,7 +63,9 @@ func auditRequest(request *http.Request, body any, err error) {
 	}
 	switch decoded := body.(type) {
 	case *api.Empty, *api.Binary:
-		event.Detail = request.URL.RawQuery
+		query := request.URL.Query() // An unknown parameter may be a secret, such as access_token.
+		maps.DeleteFunc(query, func(name string, _ []string) bool { return !slices.Contains(getQueryParameters(request), name) })
+		event.Detail = query.Encode()
 	case *api.PutUsersRequest:
 		event.Detail = audit.FormatDetail((&controller.Command{PutUsers: decoded}).GetRedacted())
 	case *controller.RestoreStep:

@@ -156,13 +156,17 @@ var queryParameters = map[string][]string{
 	"DELETE /topics/{topic}": {"topic_id", "purge"},
 }
 
+func getQueryParameters(request *http.Request) []string {
+	return queryParameters[strings.Replace(request.Pattern, api.PathPrefix, "", 1)]
+}
+
 // checkQuery keeps a parameter such as dry_run from being ignored.
 func checkQuery(request *http.Request) error {
 	query, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
 		return newError(controller.CodeInvalid, "invalid query: %.200v", err)
 	}
-	supported := queryParameters[strings.Replace(request.Pattern, api.PathPrefix, "", 1)]
+	supported := getQueryParameters(request)
 	for _, name := range slices.Sorted(maps.Keys(query)) {
 		if request.Pattern != "/" && (!slices.Contains(supported, name) || len(query[name]) > 1) {
 			return newError(controller.CodeInvalid, "query parameter %.80q is unknown or repeated", name)
