@@ -16,6 +16,7 @@ import (
 	"pacelog/internal/node/health"
 	"pacelog/internal/retry"
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/version"
 )
 
 const (
@@ -68,6 +69,10 @@ func (b *Backup) Restore(ctx context.Context, cluster *Cluster, options RestoreO
 			"upgrade every node, then run pacelog cluster finalize-upgrade", b.manifest.ClusterVersion, target.ClusterVersion)
 	}
 	if options.Topic != "" {
+		if target.ClusterVersion < version.Cluster5 { // A metadata leader of an earlier release would ignore the step's topic.
+			return nil, fmt.Errorf("a restore of one topic needs cluster version 5, and the cluster has version %d; "+
+				"upgrade every node, then run pacelog cluster finalize-upgrade", target.ClusterVersion)
+		}
 		return r.restoreTopic(ctx, options)
 	}
 	summary, err := b.Verify(ctx, progress)
