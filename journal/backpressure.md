@@ -91,7 +91,7 @@ An ideal queue ends the burst at 43 s, so the goal is 60 s. In virtual time the 
 | A deferred flush keeps 230 MiB of WAL instead of 77, among other commits | 84 s | 9.5 MB/s in 17 writes/s | 55 to 480 ms |
 | No allowance for host delays while the WAL has a queue | 86 s | 7.7 MB/s in 21 writes/s | 44 to 120 ms |
 
-- The disk has 12.6 MB/s, so each WAL write costs 14 to 18 ms beyond its bytes, where a sync takes 4. The probable cause is the file system's journal, because retained WAL files are not recycled.
+- The disk has 12.6 MB/s, so each WAL write costs 14 to 18 ms beyond its bytes, where a sync takes 4. The file system's journal was the first guess, but is [a small part](#where-the-devices-time-goes).
   At that cost the goal needs writes of about 1 MB, and so a commit latency of 200 ms: it excludes a quiet p99 of 100 ms.
 - While the flush writes 0.5 to 1.3 MB/s in small pieces, the WAL falls to 5 to 7 MB/s.
 - Leaders that share disks still get unequal rates, 1,000 against 3,000 appends/s, so one of them drains last.
@@ -102,4 +102,20 @@ Other single runs after those changes:
 |---|---|
 | 667 producers, 666 groups, a burst of 15 s | Drained at 61 s, where an ideal queue ends at 40 s |
 | 1,000 producers beside 900 idle groups | The worst window had a p99 of 499 ms. No producer is evicted at this size |
-| Records of 8 KB at 47% of the disks, on 12 cores | p99 of 29 to 38 ms, but 434 ms at the step of the load, and 69 ms under 7% CPU steal; 20 leader changes, whose cause was not examined |
+| Records of 8 KB at 47% of the disks, on 12 cores | p99 of 29 to 38 ms, but 434 ms at the step of the load, and 69 ms under 7% CPU steal; 20 leader changes, [since explained](stepdown-by-outcome.md#overload-is-judged-by-the-outcome-too) |
+
+## Where the device's time goes
+
+One run of the burst on 8 cores, from `/proc/diskstats` and `/proc/fs/jbd2`. The table is one node from 20 to 28 s, while it deferred and flushed nothing: 23.5 WAL writes/s of 360 KB.
+
+| Part | ms per WAL write | Share |
+|---|---|---|
+| The WAL's bytes, at 12.6 MB/s | 28.6 | 67% |
+| **No request at the device** | 6.9 | 16% |
+| One flush | 4.0 | 9% |
+| The rest of the busy time | 1.8 | 4% |
+| Other bytes, which include one journal transaction per write | 1.2 | 3% |
+
+- The journal costs at most the last two rows, so recycled or prewritten files would gain under 7%. Neither was built.
+- While the flush runs, the device writes as many bytes, but the WAL gets 5 to 7 of them per 8.6. At 37 s the flush wrote 1.6 MB/s, and 1.6 MB/s more belonged to no class of the scheduler, so probably to ext4's metadata.
+- The deferral took full effect only 8 s after the burst's start. Until then the WAL got 3.7 and 6.1 MB/s in two periods of 4 s.
