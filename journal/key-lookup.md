@@ -29,6 +29,8 @@ Now every candidate is read, and the lookup answers only if one of them can have
 partitions, and their availability. Choosing by timestamp would always answer, but clients set timestamps, so they can only cause a refusal. Refusing every
 key with two records would end the feature at a topic's first growth. Keeping tombstones forever in a grown topic would cover neither retention nor the other four cases.
 The test for a removed record is coarse: a log start or a compaction point above 0. The purge point would be no better after a day, because it advances without tombstones too.
+The lookup does not know which partitioner wrote a key, so it also refuses some that have a clear answer: 928 of about 6,300 lookups of 12 keys, in one run with
+continuous compaction after a growth from 2 to 5 partitions. A parameter that names the partitioner would remove part of those and the second lookup; it was not built.
 
 **Diagnosis, not a benchmark:** one node, one run, on a machine with twice as many busy threads as cores. The group had 2.08 million distinct keys with 1 KB of telemetry each.
 
