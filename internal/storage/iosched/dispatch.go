@@ -77,13 +77,16 @@ func (s *Scheduler) selectClass(now time.Duration) (selected Class, wakeupTime t
 	return selected, wakeupTime
 }
 
-// getReadyTime returns when a throttle and waiting appends let the next job of class start.
+// getReadyTime returns when a throttle, the allowance and waiting appends let the next job of class start.
 func (s *Scheduler) getReadyTime(now time.Duration, class Class) (readyTime time.Duration) {
 	queue := &s.queues[class]
 	if classProperties[class].direction == write && s.throttle.limit > 0 && s.load.Redundancy != load.Unused {
 		// The WAL alone can exceed the throttle's rate, so each class has a share that does not wait for the bucket.
 		rate := guaranteedRate + pressureFactor*queue.pressure*queue.pressure*s.throttle.limit
 		readyTime = min(s.throttle.getReadyTime(), queue.startTime+getTransferTime(queue.startedBytes, rate))
+	}
+	if s.needsAllowance(class) {
+		readyTime = max(readyTime, s.allowance.readyTime)
 	}
 	if class.isDeferrable() && now < s.yieldEndTime && queue.pressure < maxYieldingPressure {
 		readyTime = max(readyTime, min(queue.startTime+getTransferTime(queue.startedBytes, guaranteedRate), s.yieldEndTime))
@@ -179,6 +182,9 @@ func (s *Scheduler) recordCompletion(now time.Duration, finished *operation, usa
 
 func (s *Scheduler) chargeClass(class Class, deviceTime time.Duration) {
 	s.queues[class].virtualTime += float64(deviceTime) / s.queues[class].weight
+	if s.needsAllowance(class) {
+		s.allowance.chargeTime(s.clockTime, deviceTime)
+	}
 }
 
 // updateWeights also reprices what each class has used in advance. Otherwise one job at a low weight could keep

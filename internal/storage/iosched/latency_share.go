@@ -23,7 +23,7 @@ const (
 )
 
 // latencyShare gives the disk what processors, links and other programs leave of the latency target. It decides only
-// how often the WAL syncs, and jobs run between any two writes, so no delay of any origin can leave the device idle.
+// how often the WAL syncs. Jobs still run between any two writes.
 type latencyShare struct {
 	// share is the part of the disk's latency target in which an append that has just missed a write must be durable.
 	share                           float64

@@ -67,7 +67,7 @@ func TestRememberedThrottleIsNotDiscoveredAgain(t *testing.T) {
 	require.Greater(t, second.getBytes(BackfillWrite)/4, 75.0*mebibyte)
 }
 
-func TestLateCommitsShortenTheWALPeriodButLeaveTheDeviceBusy(t *testing.T) {
+func TestLateCommitsLowerBackfillToItsGuaranteedShare(t *testing.T) {
 	t.Parallel()
 	measure := func(commits load.CommitCounts) (mebibytesPerSecond float64, p99 time.Duration) {
 		node := newTestNode(newQueueDevice(32*mebibyte, 2*time.Millisecond), getConstant(8*mebibyte))
@@ -85,7 +85,7 @@ func TestLateCommitsShortenTheWALPeriodButLeaveTheDeviceBusy(t *testing.T) {
 	t.Logf("%.1f MiB/s at %v, and with late commits %.1f MiB/s at %v", promptRate, promptP99, lateRate, lateP99)
 	require.Greater(t, promptRate, 0.8*24)
 	require.Less(t, lateP99, promptP99*2/3)
-	require.Greater(t, lateRate, 0.5*24)
+	require.InEpsilon(t, guaranteedShare*32, lateRate, 0.15)
 }
 
 func TestUrgentClassDoesNotWaitForItsEarlierLowWeight(t *testing.T) {

@@ -2,7 +2,8 @@
 //
 // A model (model.go) predicts each operation's device time from costs that it learns from completed ones. Jobs fill the
 // time until the next WAL write (window.go), whose period follows from the cost of a sync (wal.go). Classes share that time
-// by weight (dispatch.go). Behind a token bucket, writes also stay below its rate (throttle.go). See journal/device-time.md.
+// by weight (dispatch.go). Late commits bound it (allowance.go).
+// Behind a token bucket, writes also stay below its rate (throttle.go). See journal/device-time.md.
 package iosched
 
 import (
@@ -44,13 +45,14 @@ type Status struct {
 
 // Scheduler belongs to the loop.
 type Scheduler struct {
-	loop     loop.Loop
-	queues   [ClassCount]classQueue
-	model    model
-	throttle throttle
-	wal      walState
-	latency  latencyShare
-	status   Status
+	loop      loop.Loop
+	queues    [ClassCount]classQueue
+	model     model
+	throttle  throttle
+	wal       walState
+	latency   latencyShare
+	allowance allowance
+	status    Status
 
 	load              load.Load
 	budget            load.Budget // the disk's
@@ -75,7 +77,7 @@ type Scheduler struct {
 // New returns an idle scheduler.
 func New(eventLoop loop.Loop) *Scheduler {
 	s := &Scheduler{loop: eventLoop, model: model{device: initialDevice}, wakeupTime: never, clockTime: eventLoop.Now()}
-	s.latency.share = initialLatencyShare
+	s.latency.share, s.allowance.share = initialLatencyShare, 1
 	s.updateWeights()
 	s.ObserveLoad(load.Load{Budget: load.DivideTarget(defaultLatencyTarget)})
 	return s
@@ -99,6 +101,7 @@ func (s *Scheduler) SubmitJob(job Job) {
 func (s *Scheduler) ObserveLoad(current load.Load) {
 	now := s.loop.Now()
 	s.latency.observeCommits(now, current.Commits)
+	s.allowance.observeCommits(now, current.Commits)
 	s.load, s.budget = current, current.GetDiskBudget()
 	if current.IsSaturated() {
 		s.yieldEndTime = now + yieldDuration
