@@ -253,7 +253,7 @@ func (s *sender) readBlocks(stream *outboundStream, readBytes int64) {
 	var err error
 	s.disk.SubmitJob(iosched.Job{
 		Class:          iosched.BackfillRead,
-		EstimatedBytes: int(readBytes),
+		EstimatedBytes: int(min(readBytes, store.EstimateRange(offsets).RawBytes)), // many gaps are far smaller than a request
 		Run: func() (usage vfs.Usage) {
 			blocks, usage, err = store.ReadSpanBlocks(offsets, int(readBytes))
 			store.RaiseAppendTimes(blocks)

@@ -64,6 +64,8 @@ func (c Class) getWeight(pressure, flushWeight float64) float64 {
 		flushWeight /= 2 // they are two halves of one task
 	}
 	switch {
+	case c == Flush: // a slight backlog must suffice, or it would start a deferral
+		return weight * math.Pow(maxWeight/weight, math.Sqrt(pressure))
 	case !c.isDeferrable():
 		return max(weight*math.Pow(maxWeight/weight, pressure), minAwaitedShare*flushWeight)
 	case pressure >= urgentPressure:

@@ -16,6 +16,7 @@ const (
 	// A cost rises by only minTrust of the difference if the fit's relative error is maxTrustedError or more.
 	maxTrustedError = 0.5
 	minTrust        = 0.02
+	minSyncTrust    = 0.1
 	// unitBytes is the transfer that stands for the cost per byte in the fit.
 	unitBytes = 256 << 10
 	// A request costs at most as much as maxRequestBytes. Jobs of one size cannot tell the two costs apart, and too low a cost
@@ -120,7 +121,12 @@ func (f *costFit) solveCosts(previous load.Device, ambientDelay time.Duration) l
 	// Where the costs explain little of the samples, most of their time passed outside the device.
 	trust := max(1-samples.getMeanSquareError(costs)/(maxTrustedError*maxTrustedError), minTrust)
 	for index, cost := range costs {
-		costs[index] = min(cost, previousCosts[index]+trust*(cost-previousCosts[index]))
+		if index == syncCost && ambientDelay == 0 {
+			// Slight noise must not ratchet this cost down: the WAL would then write back to back.
+			costs[index] = previousCosts[index] + max(trust, minSyncTrust)*(cost-previousCosts[index])
+		} else {
+			costs[index] = min(cost, previousCosts[index]+trust*(cost-previousCosts[index]))
+		}
 	}
 	return load.Device{
 		BytesPerSecond: unitBytes / costs[unitCost],
