@@ -119,3 +119,24 @@ One run of the burst on 8 cores, from `/proc/diskstats` and `/proc/fs/jbd2`. The
 - The journal costs at most the last two rows, so recycled or prewritten files would gain under 7%. Neither was built.
 - While the flush runs, the device writes as many bytes, but the WAL gets 5 to 7 of them per 8.6. At 37 s the flush wrote 1.6 MB/s, and 1.6 MB/s more belonged to no class of the scheduler, so probably to ext4's metadata.
 - The deferral took full effect only 8 s after the burst's start. Until then the WAL got 3.7 and 6.1 MB/s in two periods of 4 s.
+
+A second run timed the steps of each WAL write, on one node from 22 to 30 s. The device was busy for only 67% of that time. **The event loop causes the idle time:** records were almost always waiting.
+
+| Step | ms |
+|---|---|
+| Starting the worker, sorting records and retaining files | 1 to 2 |
+| The write | 31 to 35 |
+| **From its end until the loop runs its completion** | 7 to 8 |
+| **From the completion until the loop starts the next write** | 5 |
+
+Larger writes amortize that. One run each added 100 ms to `getPipelineLatency`:
+
+| Window | WAL while nothing is flushed | Drained at | In virtual time, at a quarter of the scale and 16 ms per sync: drain; worst quiet append in three periods of 2 s |
+|---|---|---|---|
+| As it is | 6.3 to 9.3 MB/s, over three runs | 84 to 86 s, in the runs above | 72 s; 244 to 340 ms |
+| 100 ms more | 9.4 to 10.3 MB/s, over two runs | About 75 s | 60 s; 429 to 449 ms |
+
+It was not kept: it still misses the goal, and every quiet producer pays the added time. The three leaders then drained at about 43, 75 and 62 s.
+
+The next step costs no latency, and was not built. The loop would seal a payload at the end of a batch during a write, and the writer's thread would start it without the loop.
+That could gain up to the idle share, 16 to 33%. The goal needs a mean of about 9.5 MB/s, so probably also a deferral that starts sooner.
