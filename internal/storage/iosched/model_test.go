@@ -83,7 +83,7 @@ func TestLateCommitsLowerBackfillToItsGuaranteedShare(t *testing.T) {
 	promptRate, promptP99 := measure(load.CommitCounts{Total: 100})
 	lateRate, lateP99 := measure(load.CommitCounts{Total: 100, Late: 100})
 	t.Logf("%.1f MiB/s at %v, and with late commits %.1f MiB/s at %v", promptRate, promptP99, lateRate, lateP99)
-	require.Greater(t, promptRate, 0.8*24)
+	require.Greater(t, promptRate, 0.75*24)
 	require.Less(t, lateP99, promptP99*2/3)
 	require.InEpsilon(t, guaranteedShare*32, lateRate, 0.15)
 }
@@ -105,8 +105,8 @@ func TestSeparateSyncOfAWALWriteDoesNotWaitForAWholeWindow(t *testing.T) {
 	t.Parallel()
 	node := newTestNode(newQueueDevice(32*mebibyte, 2*time.Millisecond), getConstant(8*mebibyte))
 	node.hasSeparateSyncs = true
-	node.saturateClass(BackfillRead)
-	rate, p99 := node.measureSteadyState(BackfillRead)
+	node.saturateClass(BackfillWrite)
+	rate, p99 := node.measureSteadyState(BackfillWrite)
 	t.Logf("%.1f MiB/s, p99 %v", rate, p99)
 	require.Greater(t, rate, 18.0)
 	require.Less(t, p99, 30*time.Millisecond)

@@ -262,15 +262,17 @@ func TestCompactionYieldsToQueuedAppendsUntilItsDebtGrows(t *testing.T) {
 
 func TestWALSyncsTakeASmallShareOfABusyDevice(t *testing.T) {
 	const duration = 5 * time.Second
-	getSyncShare := func(syncTime time.Duration, hasJobs bool) float64 {
+	getSyncShare := func(syncTime time.Duration, classes ...Class) float64 {
 		node := newTestNode(newQueueDevice(100*mebibyte, syncTime), getConstant(mebibyte))
-		if hasJobs {
-			node.saturateClass(BackfillRead)
+		for _, class := range classes {
+			node.saturateClass(class)
 		}
 		node.clock.RunFor(duration)
 		return float64(node.scheduler.GetStatus().WALUsage.SyncCount) * syncTime.Seconds() / duration.Seconds()
 	}
-	require.Less(t, getSyncShare(time.Millisecond, true), 0.11)
-	require.Less(t, getSyncShare(4*time.Millisecond, true), 0.27)
-	require.Greater(t, getSyncShare(4*time.Millisecond, false), 0.95, "the WAL must not wait for an idle device")
+	require.Less(t, getSyncShare(time.Millisecond, BackfillWrite), 0.11)
+	require.Less(t, getSyncShare(time.Millisecond, BackfillRead), 0.19)
+	require.Greater(t, getSyncShare(time.Millisecond, Scrub), 0.19, "routine work must not cost as much latency")
+	require.Less(t, getSyncShare(4*time.Millisecond, BackfillRead), 0.27)
+	require.Greater(t, getSyncShare(4*time.Millisecond), 0.95, "the WAL must not wait for an idle device")
 }

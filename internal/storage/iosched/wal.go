@@ -7,8 +7,12 @@ import (
 )
 
 const (
-	// WAL syncs should take syncShare of the device's time while jobs use it.
-	syncShare = 0.1
+	// The parts of the device's time that WAL syncs may take while jobs run: if only routine work does, if a replica or a client
+	// waits for a read, and if the node itself catches up or has laggingPressure.
+	routineSyncShare = 0.4
+	awaitedSyncShare = 0.18
+	laggingSyncShare = 0.1
+	laggingPressure  = 0.08
 	// maxPeriodShare of the latency target bounds the period, because the node does not see the commits that it delays as a follower.
 	maxPeriodShare = 0.33
 	// minJobShare of a sync's time is left to jobs after each write, even if the writes alone miss the latency target.
@@ -72,7 +76,22 @@ func (s *Scheduler) getBusyWALPeriod() time.Duration {
 	syncTime := s.model.device.SyncTime + s.model.device.RequestTime
 	maxPeriod := min(scaleDuration(s.budget.Target, s.latency.share)-s.getOverrunTime()-s.wal.meanTime,
 		scaleDuration(s.load.Budget.Target, maxPeriodShare*s.load.GetDiskFactor()))
-	return max(min(scaleDuration(syncTime, s.load.GetDiskFactor()/syncShare), maxPeriod), 0)
+	return max(min(scaleDuration(syncTime, s.load.GetDiskFactor()/s.getSyncShare()), maxPeriod), 0)
+}
+
+// getSyncShare spends the appends' latency on fewer syncs only as far as other work needs the time.
+func (s *Scheduler) getSyncShare() float64 {
+	share := routineSyncShare
+	for class := range ClassCount {
+		switch queue := &s.queues[class]; {
+		case len(queue.jobs)+queue.runningCount == 0:
+		case queue.pressure >= laggingPressure || s.load.IsSaturated() || class == BackfillWrite:
+			return laggingSyncShare
+		case class.isAwaited():
+			share = awaitedSyncShare
+		}
+	}
+	return share
 }
 
 // ObserveWALStart is called when a WAL write starts.
