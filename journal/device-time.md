@@ -12,13 +12,14 @@ fifth of the time, sources that spent a fifth on syncs, and a ramp of two second
 |---|---|
 | Model (`model.go`, `fit.go`) | Each completed operation is a sample: the work that completed while it was outstanding, and the time. Every 16 to 64 samples, a least-squares fit of relative errors gives the costs |
 | Window (`window.go`) | Jobs fill the predicted time until the next WAL write, plus 4 ms. Recent throughput bounds their bytes, in case the model is out of date |
-| WAL period (`wal.go`) | Ten times a sync, within the latency share and a third of the target. It applies only while jobs run, so it adds nothing on an idle disk |
-| Latency share (`latency_share.go`) | From 15 to 80% of the target, by the late commits. It trades syncs for latency, and cannot idle the disk |
+| WAL period (`wal.go`) | From 2.5 to 10 times a sync, by the urgency of the jobs, within the latency share and a third of the target. It applies only while jobs run, so it adds nothing on an idle disk |
+| Latency share (`latency_share.go`) | From 15 to 80% of the target, by the late commits. It trades syncs for latency |
+| Allowance (`allowance.go`) | While over 1% of the commits are still late, all classes but the flush fall toward 15% of the device's time |
 | Weights (`class.go`) | Fair queueing of device time. A deferrable class reaches the flush's weight at half of its bound |
 | Throttle (`throttle.go`) | The bytes between two stalls that end a multiple of 100 ms apart are the limit |
 | Compaction (`node/compactor/debt.go`) | A receiver postpones its followers' passes. Their debt later has a follower's bound, so a new leader refuses no appends for it |
 
-The feedback loops fell from four on the disk to two, the latency share and the throttle's probe. The code is not shorter.
+The feedback loops fell from four on the disk to three: the latency share, the allowance and the throttle's probe. The code is not shorter.
 
 ## Method
 
@@ -97,6 +98,27 @@ time outside the device. The ambient delay rose to 4 to 8 ms, which widened the 
 The backlog of about 220 MB has a roofline near 10 s, so **both the time and the p99 still miss.** Single WAL writes take 60 to 70 ms, perhaps for ext4's journal. The model measures 21 of 33 MB/s on
 a source, because the file system's own requests are not in its samples. The rows with a scheduling delay above were measured before this change.
 
+### Headroom
+
+The design first had no allowance, on the guess that a short queue bounds the delay. It does not: backfill also loads processors, links and the file system's journal.
+Traces of shortened workloads, each alone on 20 reserved cores of a busy machine, showed three more causes:
+
+- Noise ratcheted the sync's cost to zero, because falls were trusted and rises were not. The WAL then wrote back to back.
+- The read of a gap of a few KB was estimated at a whole request, so a source started one per WAL write.
+- The flush lagged slightly beside a backfill and started a deferral. On ext4, the WAL write that creates its files takes 50 to 113 ms. The flush's weight now rises sooner.
+
+| Workload, single runs | Build | In step, s | p99 before the restart; from it on, ms |
+|---|---|---|---|
+| Compacting disks | With the allowance | 21.9 | 38; 86, 55, 45, 54 |
+| | And those three fixes | 17.8 | 38; 48, **52**, 38, 36 |
+| A rack restart | 3c06bf10 | 10.1 | 29; 78, 79 |
+| | With the allowance and the fixes | 6.0 | 26; **63**, 46 |
+| Four hot groups, short of CPU | 3c06bf10 | Over 19 | 49 to 64; 222 to 572 |
+| | With the allowance and the fixes | **Over 19** | 48 to 59; **59 to 90** |
+| Readers and a replay | Before the allowance | 5.2 | 32; 42, 39 |
+
+A period of ten syncs beside routine jobs cost about 6 ms of p99 without any catch-up, so it now follows the jobs' urgency. That change came after these runs.
+
 ## What failed
 
 - **Gradient steps on the logarithms of the costs.** They predicted common operations well, but after a disk had slowed 100 times they kept 2 GB/s for 10 s, because the sync's cost absorbed the error.
@@ -114,5 +136,7 @@ a source, because the file system's own requests are not in its samples. The row
 - **A disk that pauses for 45% of the time** gives 45 MiB/s at a p99 of 68 ms, against 14 at 47 before and 42 without backfill.
 - **A slow throttle on a starved host** is not recognized, and triples a p99 that already misses the target.
 - **With 10 ms of scheduling delay per operation,** the measured bandwidth varies between 40 and 120 MB/s for a true 105. That can start a deferral, whose small serial reads then limit the catch-up and replays to a few MB/s.
+- **A load whose p99 is above 40 ms by itself holds the allowance at its minimum,** although the backfill is not the cause.
+- A deferral still creates its files inside a WAL write. Creating them in advance is the next step.
 - A job counts as one request, so reads of references lower the measured bandwidth.
 - A burst gets 72% of the disk.
