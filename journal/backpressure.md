@@ -134,7 +134,7 @@ Larger writes amortize that. One run each added 100 ms to `getPipelineLatency`:
 | Window | WAL while nothing is flushed | Drained at | In virtual time, at a quarter of the scale and 16 ms per sync: drain; worst quiet append in three periods of 2 s |
 |---|---|---|---|
 | As it is | 6.3 to 9.3 MB/s, over three runs | 84 to 86 s, in the runs above | 72 s; 244 to 340 ms |
-| 100 ms more | 9.4 to 10.3 MB/s, over two runs | About 75 s | 60 s; 429 to 449 ms |
+| 100 ms more | 8.4 to 10.3 MB/s, over two runs | About 75 s | 60 s; 429 to 449 ms |
 
 It was not kept: it still misses the goal, and every quiet producer pays the added time. The three leaders then drained at about 43, 75 and 62 s.
 
