@@ -82,6 +82,27 @@ An entry is dropped at the purge point, not at the compaction point: only then h
 
 A consistent cut across groups was not built. It needs either a pause of all commits during the snapshots, or a restore that rewrites outcomes. The backup names the IDs that it may split instead.
 
+## Checking real processes
+
+`TestTransactionsAreAtomicAndFencedDuringFaults` shares no code with the simulator's model. A run has about 1,000 transactions and 170 delayed requests.
+It found no violation. With one planted bug each, it reported:
+
+| Planted bug | Violations | First one |
+|---|---|---|
+| `end-next-transaction-with-delayed-request` | 29 | Aborted read |
+| `checkpoint-without-aborted-transactions` | 813 | Aborted read |
+| `replace-keys-with-aborted-records` | 139 | Wrong latest value |
+| An abort marker commits the consumer offsets | 157 | Lost copy |
+
+The checker missed the last one twice. franz-go sends offsets only before a commit, so the copiers now send them and restart; and they ran too few transactions until their polls were limited.
+
+Three runs stalled beside a paused node, while the producers of other coordinators continued. franz-go 1.22.5 kept repeating EndTxn after each read timeout,
+apparently to the paused coordinator. A shorter retry timeout did not help, so the writers close a client whose transaction takes longer than its timeout.
+
+A directed test found that a producer of version 1 could not continue after a timeout, unless a Produce had failed first. Its abort succeeded, but that response has no epoch,
+so its next transaction got the fatal `PRODUCER_FENCED`. Refusing the abort, as Kafka does, would also stop the clients that abort after a failed Produce and then take a new epoch.
+The abort now restores the old epoch, which was fenced only so that the rest of the transaction could not commit. An InitProducerId that returns the new epoch stores that fact, so a delayed abort cannot revoke it.
+
 ## Diagnosis beside Kafka
 
 These are single runs on a shared machine, not benchmarks: 3 nodes and the clients on 12 cores, one disk, Java 4.4.0 producers in closed loops, and one record of 100 bytes
