@@ -185,3 +185,25 @@ These demanded an order or an answer that is now documented as its opposite. The
 | `TestLiveNodeDoesNotConfirmADeposedLeader` blocks its route earlier; two setups sync a file | Vote requests leave earlier, and the store's marker shifts the random draws of a power loss. The assertions are unchanged |
 | The tests of re-created users pass the user's name | The catalog's index supplied it only for nodes before 0.4.0. The expected results are the same |
 | 605 simulated tests run in parallel | They use virtual time |
+
+## With the device scheduler, shards and transactions
+
+Each author listed its changes, and a second model compared them with the code of 59f1f94a. The scheduler's last adjustments of its own new tests, and
+the two fixtures below that gained a miss share, had no second reader.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestPacingUsesSpareBandwidthWithinTheLatencyTarget` | It ignored the first 3 s, and allowed more for a throttle | **Weaker, and hid a regression:** p99 and p99.9 are 35 and 93 ms on an unknown throttle, against limits of 12 and 40. The limits are restored for other devices, and are the expected failure `TestUnknownThrottleKeepsTheLatencyTarget` |
+| `TestDelayFromOtherProgramsDoesNotStarveBackgroundWork` | Two cases require more rate, and allow 1.7 and 3.3 times the p99 instead of 1.2 and 2.5; it measures for 2 minutes | **Weaker in latency.** The old limits are the expected failure `TestBackfillAddsLittleToTheDelayOfASharedOrThrottledDisk` |
+| `TestLongBacklogWaitsInTheClientsAndDrainsInOrder` | It disabled the deferral | Weaker; it now runs both ways |
+| `TestTransactionsAreRefused`, `TestLibrdkafkaReportsThatTransactionsAreUnsupported` | Transactions exist | The refusals before `finalize-upgrade` are in `TestTransactionsAreRefusedBeforeTheUpgradeIsFinalized` |
+| `TestBackfillPausesAreBoundedAndEndWithTheLateCommits`, `TestBackfillDoesNotPauseForALoadThatMissedTheTargetBeforeIt`, `TestDelayFromBackgroundWorkIsNotTakenForAmbientDelay`, `TestUnusedRateIsForgotten` | Removed with the duty cycle and the rate search | `TestLateCommitsLowerBackfillToItsGuaranteedShare` and `TestIdleDeviceThatHasSlowedGetsASmallWindow` cover the outcomes |
+| `TestWALLeavesItsDelayBudgetToARunningBackfillRead`, `TestOperationsAreSplitOnlyOnASlowDeviceWithBulkWork`, `TestUnpacedJobsWaitDuringABackfillUntilTheFlushLags` | Renamed, for the rules of device time | As strict |
+| `TestBypassSavesACheckpointInPlaceOfCommittedEntries` | Now `TestBypassAcknowledgesCommittedEntriesWithoutAWrite` | Stricter |
+| The deferral's policy tests | They feed the new rule, and count no probes | Stricter in time |
+| `TestEquallySlowSourcesAreTriedOnceAndThenRarely` | A larger gap keeps the transfer above its 60 s | As strict |
+| Memory tests, the audit and the catch-up model | They pass the former default of 512 MiB, and expect the smaller pool of appends | As strict |
+| The clients' admin and transaction calls | They expect results instead of refusals | As strict |
+| `TestStoppedVoterIsGivenUpOnlyByNameAndKeepsItsRecords` | Its deletion has `--purge` | As strict |
+| Two fixtures of `leadership/stepdown_test.go` | An overloaded node also has a miss share | Otherwise the cases without a transfer could not fail |
+| The simulator's checks | They skip the transaction coordinator's groups, and know markers and aborted records | No limit changed. The coordinator's availability is checked on real processes only |

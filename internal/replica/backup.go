@@ -37,7 +37,7 @@ func DecodeSnapshot(
 	if s.GroupCount.Number > int64(groupCount) { // a recovery of the old catalog has lost that count
 		s.GroupCount.Number = 0
 	}
-	// The snapshot has only a part of each open transaction, whatever its coordinator has decided since.
+	// The open transactions abort: the snapshot has only a part of each, whatever its coordinator has decided since.
 	for index := range s.open.list {
 		s.open.list[index].ID, s.open.list[index].Serial = "", 0
 	}
@@ -45,10 +45,6 @@ func DecodeSnapshot(
 	// restored consumers have had delete.retention.ms.
 	s.PurgePoint, s.HasPurgeWaitStarted = 0, false
 	s.LogStart = max(s.LogStart, min(minLogStart, s.NextOffset))
-	// The open transactions abort. A running cluster's coordinator could report one as committed, of which the backup has only a part.
-	for index := range s.open.list {
-		s.open.list[index].ID, s.open.list[index].Serial = "", 0
-	}
 	// A restore gives up no range, although it starts a generation as a recovery does.
 	if max(clusterVersion, s.GetClusterVersion()) >= version.Cluster4 {
 		s.unlistedLossEnd = new(s.getUnlistedLossEnd())

@@ -1,11 +1,14 @@
 package iosched
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/expectedtest"
 
 	"pacelog/internal/storage/vfs"
 )
@@ -76,4 +79,30 @@ func TestLatencyTargetHoldsAgainAfterTheAmbientDelayEnds(t *testing.T) {
 	meanDelaySeconds = 0
 	_, p99 := node.measureSteadyState(BackfillWrite)
 	require.Less(t, p99, 25*time.Millisecond)
+}
+
+func TestBackfillAddsLittleToTheDelayOfASharedOrThrottledDisk(t *testing.T) {
+	for name, test := range map[string]struct {
+		newDevice   func() device
+		maxP99Ratio float64 // to the p99 without background work
+	}{
+		"shared disk": {func() device {
+			return addNoise(newQueueDevice(100*mebibyte, time.Millisecond), 40*time.Millisecond, 50*time.Millisecond)
+		}, 1.2},
+		"slow throttle": {func() device {
+			return addSchedulingDelay(newThrottledDevice(getConstant(5*mebibyte)), getConstant(0.02))
+		}, 2.5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, idleP99 := newTestNode(test.newDevice(), getConstant(mebibyte)).measureSteadyState(BackfillWrite)
+			node := newTestNode(test.newDevice(), getConstant(mebibyte))
+			node.saturateClass(BackfillWrite)
+			var err error
+			if _, p99 := node.measureSteadyState(BackfillWrite); p99.Seconds() > test.maxP99Ratio*idleP99.Seconds() {
+				err = fmt.Errorf("the backfill raises the p99 from %v to %v", idleP99, p99)
+			}
+			expectedtest.RequireFailure(t, err, "raises the p99")
+		})
+	}
 }
