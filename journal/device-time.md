@@ -117,6 +117,8 @@ Traces of shortened workloads, each alone on 20 reserved cores of a busy machine
 | | With the allowance and the fixes | **Over 19** | 48 to 59; **59 to 90** |
 | Readers and a replay | Before the allowance | 5.2 | 32; 42, 39 |
 
+On a disk of 8 MiB/s, an append could wait for two long jobs in a row (p99 52 ms). After one such wait, the next WAL write now goes first.
+
 A period of ten syncs beside routine jobs cost about 6 ms of p99 without any catch-up, so it now follows the jobs' urgency. That change came after these runs.
 With all of this, generated seeds 7, 13 and 14 gave 1.41 at 54 ms, 1.67 at 42 and 1.56 at 69, so **all three miss**: the headroom cost them 5 to 11% of their speed.
 

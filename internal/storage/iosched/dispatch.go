@@ -77,13 +77,16 @@ func (s *Scheduler) selectClass(now time.Duration) (selected Class, wakeupTime t
 	return selected, wakeupTime
 }
 
-// getReadyTime returns when a throttle, the allowance and waiting appends let the next job of class start.
+// getReadyTime returns when a throttle, the WAL, the allowance and waiting appends let the next job of class start.
 func (s *Scheduler) getReadyTime(now time.Duration, class Class) (readyTime time.Duration) {
 	queue := &s.queues[class]
 	if classProperties[class].direction == write && s.throttle.limit > 0 && s.load.Redundancy != load.Unused {
 		// The WAL alone can exceed the throttle's rate, so each class has a share that does not wait for the bucket.
 		rate := guaranteedRate + pressureFactor*queue.pressure*queue.pressure*s.throttle.limit
 		readyTime = min(s.throttle.getReadyTime(), queue.startTime+getTransferTime(queue.startedBytes, rate))
+	}
+	if queue.pressure < maxYieldingPressure {
+		readyTime = max(readyTime, s.wal.reservedUntil)
 	}
 	if s.needsAllowance(class) {
 		readyTime = max(readyTime, s.allowance.readyTime)

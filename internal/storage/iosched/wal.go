@@ -38,6 +38,8 @@ type walState struct {
 	meanTime time.Duration
 	// ambientDelay is the median delay of a write that this node's I/O does not explain: waits for a processor, or for other programs' I/O.
 	ambientDelay time.Duration
+	// reservedUntil is how long jobs without pressure wait for the next write to start.
+	reservedUntil time.Duration
 	// heldTime is the period that preceded the latest write, if jobs were running.
 	heldTime time.Duration
 }
@@ -98,7 +100,7 @@ func (s *Scheduler) getSyncShare() float64 {
 func (s *Scheduler) ObserveWALStart() {
 	now := s.loop.Now()
 	s.wal.heldTime = min(s.getWALPeriod(), now-s.wal.startTime)
-	s.wal.isWriting, s.wal.startTime = true, now
+	s.wal.isWriting, s.wal.startTime, s.wal.reservedUntil = true, now, 0
 	s.wal.operation = operation{isWAL: true}
 	s.model.startOperation(now, &s.wal.operation)
 }
@@ -113,6 +115,11 @@ func (s *Scheduler) ObserveWALDone(usage vfs.Usage) {
 	s.status.WALUsage.Add(usage)
 	s.throttle.chargeBytes(usage.WrittenBytes)
 	delay := min(s.recordCompletion(now, &w.operation, usage), now-w.startTime)
+	// The appends that arrived while this write waited for a long job must not wait for another one.
+	waitTime := w.operation.completed.getTime(s.model.device) - getWork(usage).getTime(s.model.device)
+	if waitTime > s.budget.Stall/2+stallFactor*s.getForeignDelay() && !s.load.IsSaturated() {
+		w.reservedUntil = now + s.load.Budget.Disk/4
+	}
 	if delay > s.budget.Disk+stallFactor*w.ambientDelay {
 		s.throttle.observeStall(now, delay, delay > s.budget.Stall+stallFactor*w.ambientDelay && s.pendingWriteCount > 0)
 	}
