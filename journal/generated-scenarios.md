@@ -38,3 +38,27 @@ One run each at dd740aab, on 8 reserved cores of a busy machine: 9 met, 7 missed
 | 13 | Retention, 2 replays, interrupted | 2.5 | 29 |
 | 14 | Retention, a replay, 2,343 producers, interrupted | 3.1 | 65 |
 | 15 | One busy group beside 916, distinct keys, a replay | 1.5 | 60 |
+
+## The scheduler of device time, on 24 fresh seeds
+
+Seeds 2001 to 2024, one run per seed and build, in alternating sets of eight. Four ran at once, each on 8 cores of an otherwise idle 32-vCPU AMD EPYC virtual machine.
+
+| Build | Met | Missed | Excluded | Not finished in 150 s | Within 1.5 times the roofline, at any p99 |
+|---|---|---|---|---|---|
+| efafcfee | 8 | 13 | 2 | 1 | 8 |
+| 9b5eb69e | **16** | 7 | 1 | 0 | 18 |
+
+The goal of 38 in 40 is missed. Two things favour the new build: its emulated disk merges queued flushes, as Linux does, and the old one's first eight seeds had 5.7% CPU steal.
+On the other 16 seeds, 5 and 10 met the goal.
+
+| Missed seed | Time / roofline | p99, ms | Control, ms |
+|---|---|---|---|
+| 2002 | 2.00 | 63 | 29 |
+| 2006 | 1.41 | 762 | 19 |
+| 2013 | 4.61 | 83 | 44 |
+| 2016 | 1.64 | 37 | 27 |
+| 2020 | 2.16 | 52 | 22 |
+| 2021 | 1.64 | 49 | 21 |
+| 2022 | 1.84 | 25 | 12 |
+
+The excluded seed, 2011, has a p99 of 8 s without a fault on both builds. That has not been examined.

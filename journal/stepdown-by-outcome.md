@@ -40,7 +40,16 @@ A node that becomes unfit within a minute of receiving a group keeps it for that
 
 `gray_rack`, ended at 58 s, at 10,000 appends/s from 600 producers: the stalling node became unfit 4.3 s after its first stall, and led nothing 0.5 s later.
 No group moved twice. **The p99 of 50 ms is not shown.** It was 301 to 872 ms before the first stall and 109 to 327 ms from 35 s, while the load generator itself
-was 30 to 394 ms late. The workload has yet to run on a quiet machine.
+was 30 to 394 ms late.
+
+At its full rate, ended at 60 s, in three alternating runs on an otherwise idle 32-vCPU AMD EPYC virtual machine. Every record was verified.
+
+| Build | Worst 5 s p99 from 10 s after the first stall, ms | Peak CPU steal |
+|---|---|---|
+| 3c06bf10 | 1,506; 453; 308 | 8%; 3%; 1% |
+| 378e08db | **746**; 33; 29 | 19%; 3%; 1% |
+
+The failed run also had 66 and 167 ms in two windows with only 2% of steal.
 
 ## Overload is judged by the outcome too
 

@@ -72,6 +72,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A restored snapshot voted before a distant witness had connected](bug-snapshot-outruns-distant-witness.md)
 - [Intact volumes need a recovery after one start without them](bug-start-on-empty-mount-points.md)
 - [Balancing moved sole replicas onto an empty mount point](bug-sole-replicas-moved-to-empty-mount-point.md)
+- [The status was healthy while a recovered group still needed its source](bug-healthy-during-the-joint-change-after-a-recovery.md)
 - [A store that is displaced twice loses its later records](bug-store-displaced-twice.md)
 - [Two directories that moved at once never voted again](bug-two-moved-directories.md)
 - [A vote floor left a healthy majority without a leader](bug-vote-floor-blocks-majority.md)

@@ -119,8 +119,25 @@ func (r *Reporter) awaitsOnlyMoves(notReadyReason string) bool {
 		!slices.ContainsFunc(r.Groups.ListGroups(), func(g *group.Group) bool {
 			membership := g.GetCommittedMembership()
 			self, _ := membership.FindMember(g.GetSelf().ID)
-			return g.Placement != nil && (self.WasVoter || self.IsVoter && !membership.IsJoint()) && !r.isVerifiedInStep(g)
+			return g.Placement != nil && (lacksSpareVoter(membership, g.Placement) || hasFullVote(membership, self) && !r.isVerifiedInStep(g))
 		})
+}
+
+// hasFullVote reports whether member was a voter before any joint change that membership is in.
+func hasFullVote(membership *raft.Membership, member raft.Member) bool {
+	return member.WasVoter || member.IsVoter && !membership.IsJoint()
+}
+
+// lacksSpareVoter reports that a group needs all of its voters until it has gained more, as after a recovery. A joint
+// membership still needs a majority of the earlier ones.
+func lacksSpareVoter(membership *raft.Membership, placement *controller.Group) bool {
+	voterCount := 0
+	for _, member := range membership.Members {
+		if hasFullVote(membership, member) {
+			voterCount++
+		}
+	}
+	return voterCount < len(placement.Voters) && voterCount == voterCount/2+1
 }
 
 func (r *Reporter) isVerifiedInStep(g *group.Group) bool {
