@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,8 +14,26 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func newBufferedLog() (*Log, *bytes.Buffer) {
-	output := &bytes.Buffer{}
+// lockedBuffer lets a test read what the log's timer writes.
+type lockedBuffer struct {
+	mutex  sync.Mutex
+	buffer bytes.Buffer
+}
+
+func (b *lockedBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.buffer.Write(data)
+}
+
+func (b *lockedBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.buffer.String()
+}
+
+func newBufferedLog() (*Log, *lockedBuffer) {
+	output := &lockedBuffer{}
 	return New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelError})), output
 }
 
@@ -40,5 +59,5 @@ func TestClientTextStaysWithinOneBoundedLine(t *testing.T) {
 	log, output := newBufferedLog()
 	log.Record(Event{Resource: "a\nprincipal=operator" + strings.Repeat("x", 1<<20), Detail: strings.Repeat("y", 1<<20), Outcome: Failed})
 	require.Equal(t, 1, strings.Count(output.String(), "\n"))
-	require.Less(t, output.Len(), maxDetailBytes+2*maxTextBytes)
+	require.Less(t, len(output.String()), maxDetailBytes+2*maxTextBytes)
 }
