@@ -75,3 +75,11 @@ The figures are in docs/performance.md. What they showed:
 - With 584 replicas, the largest server stays at the Go runtime's soft limit of 384 MiB.
 
 Sharding the loop, or followers that keep entries encoded, remain the options. The 60-server runs were not repeated, and Kafka with fsync was not run.
+
+## Questions for twelve servers with shards
+
+One 32-core machine carries three nodes of 8 cores and their generator, so it cannot answer these:
+
+1. Do 12 servers of 8 cores carry 300,000 appends/s into 2,000 groups at a p99 of 50 ms, while a rack of four returns? How far do they go toward 600,000/s, and how do 3c06bf10 and Kafka do?
+2. Where does the time of that catch-up go, and which machines are last?
+3. Is the p99 back within 15 s after a rack goes silent, and is nothing lost when all servers lose power?

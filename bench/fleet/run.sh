@@ -72,9 +72,9 @@ serve_pacelog() {
 
 run_catch-up() {
   require_options servers index
-  local target=(--ready-url "http://$host:9480/readyz")
+  local target=(--ready-url "http://$host:9480/readyz" --metrics "http://$host:9480/metrics")
   [[ $product == pacelog ]] || target=(--kafka-broker "$host:9092" --kafka-id "$node_id")
-  start_process catch-up catch-up.jsonl "${option[probe-binary]}" catch-up "${target[@]}"
+  start_process catch-up catch-up.jsonl "${option[probe-binary]}" catch-up "${target[@]}" --pid-file "$output_directory/server.pid"
 }
 
 run_init() {

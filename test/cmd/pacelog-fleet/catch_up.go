@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -18,15 +17,18 @@ import (
 )
 
 const (
-	pollInterval = 100 * time.Millisecond
+	pollInterval            = 100 * time.Millisecond
+	progressIntervalSeconds = 0.45
 	// Servers that start within restartSpreadSeconds of the first are reported as one restart.
 	restartSpreadSeconds = 5
 )
 
-// catchUp is one restart of a server. Times are Unix seconds.
+// catchUp is the state of one restart of a server. Times are Unix seconds.
 type catchUp struct {
-	StartTime float64 `json:"start_time"`
-	EndTime   float64 `json:"end_time,omitempty"` // 0 until all its replicas are in step
+	StartTime float64         `json:"start_time"`
+	EndTime   float64         `json:"end_time,omitempty"` // 0 until all its replicas are in step
+	Metrics   metricValues    `json:"metrics,omitempty"`
+	Machine   machineCounters `json:"machine"`
 }
 
 func getUnixSeconds(t time.Time) float64 { return float64(t.UnixMilli()) / 1000 }
@@ -38,11 +40,13 @@ func waitUntil(ctx context.Context, timeout time.Duration, check func() error) e
 func newCatchUpCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "catch-up", Args: cobra.NoArgs,
-		Short: "Print a JSON line now, and another once a restarted server's replicas are in step",
+		Short: "Print JSON lines with a restarted server's progress, until its replicas are in step",
 	}
 	readyURL := command.Flags().String("ready-url", "", "`URL` of pacelog's /readyz")
 	broker := command.Flags().String("kafka-broker", "", "`address` of an Apache Kafka broker, instead")
 	brokerID := command.Flags().Int32("kafka-id", 0, "that broker's `ID`")
+	metricsURL := command.Flags().String("metrics", "", "`URL` of pacelog's /metrics")
+	pidPath := command.Flags().String("pid-file", "", "`file` with the server's process ID")
 	command.MarkFlagsOneRequired("ready-url", "kafka-broker")
 	command.MarkFlagsRequiredTogether("kafka-broker", "kafka-id")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -57,11 +61,20 @@ func newCatchUpCommand() *cobra.Command {
 			check = func() error { return checkInSync(ctx, client, *brokerID) }
 		}
 		event := catchUp{StartTime: getUnixSeconds(time.Now())}
-		if err := cmp.Or(encoder.Encode(event), waitUntil(ctx, time.Hour, check)); err != nil {
-			return err
+		for {
+			if check() == nil {
+				event.EndTime = getUnixSeconds(time.Now())
+			}
+			if event.EndTime > 0 || getUnixSeconds(time.Now()) > event.Machine.Time+progressIntervalSeconds {
+				var err error
+				event.Metrics = fetchMetrics(ctx, *metricsURL)
+				event.Machine, err = readMachineCounters(*pidPath)
+				if err = cmp.Or(err, encoder.Encode(event)); err != nil || event.EndTime > 0 {
+					return err
+				}
+			}
+			time.Sleep(pollInterval)
 		}
-		event.EndTime = getUnixSeconds(time.Now())
-		return encoder.Encode(event)
 	}
 	return command
 }
@@ -81,20 +94,15 @@ func checkReady(ctx context.Context, url string) error {
 type catchUps []catchUp
 
 // addEvents takes the output of one machine's catch-up commands.
-func (all *catchUps) addEvents(content []byte) error {
+func (all *catchUps) addEvents(events []catchUp) {
 	endTimes := map[float64]float64{}
-	for line := range bytes.Lines(content) {
-		var event catchUp
-		if err := json.Unmarshal(line, &event); err != nil {
-			return err
-		}
+	for _, event := range events {
 		endTimes[event.StartTime] = event.EndTime
 	}
 	for startTime, endTime := range endTimes {
-		*all = append(*all, catchUp{startTime, endTime})
+		*all = append(*all, catchUp{StartTime: startTime, EndTime: endTime})
 	}
 	slices.SortFunc(*all, func(a, b catchUp) int { return cmp.Compare(a.StartTime, b.StartTime) })
-	return nil
 }
 
 func (all *catchUps) formatLines(loadStart time.Time) string {

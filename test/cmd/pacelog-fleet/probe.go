@@ -1,16 +1,11 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"encoding/binary"
 	"encoding/json"
 	"io"
 	"net"
-	"net/http"
-	"regexp"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -23,17 +18,14 @@ const (
 	echoesPerSecond = 100
 )
 
-var recordedMetrics = regexp.MustCompile(`^(process_cpu_seconds|go_gc_duration_seconds_count|pacelog_(` +
-	`append_duration_seconds_bucket|append_(records|refusals)_total|disk_(written_bytes|syncs)_total|wal_bytes|` +
-	`leader_changes_total|catchup_remaining_bytes|replicas |replicas_in_step))`)
-
 // sample is what one machine measured in the window that ends at EndTime.
 type sample struct {
-	EndTime          int64              `json:"end_time"` // Unix seconds
-	IsServer         bool               `json:"is_server"`
-	EchoMicroseconds []int64            `json:"echo_us"`
-	Metrics          map[string]float64 `json:"metrics,omitempty"` // absent while the server does not answer
-	Usage            usageSample        `json:"usage"`
+	EndTime          int64           `json:"end_time"` // Unix seconds
+	IsServer         bool            `json:"is_server"`
+	EchoMicroseconds []int64         `json:"echo_us"`
+	Metrics          metricValues    `json:"metrics,omitempty"` // absent while the server does not answer
+	Usage            usageSample     `json:"usage"`
+	Machine          machineCounters `json:"machine"`
 }
 
 // probe measures round trips that involve no pacelog code.
@@ -72,7 +64,11 @@ func newProbeCommand() *cobra.Command {
 		for encoder := json.NewEncoder(command.OutOrStdout()); ; {
 			endTime := time.Now().Truncate(windowLength).Add(windowLength)
 			time.Sleep(time.Until(endTime))
-			current := sample{endTime.Unix(), *listenAddress != "", p.takeEchoes(), fetchMetrics(ctx, *metricsURL), usageSample{}}
+			counters, err := readMachineCounters(*pidPath)
+			if err != nil {
+				return err
+			}
+			current := sample{endTime.Unix(), *listenAddress != "", p.takeEchoes(), fetchMetrics(ctx, *metricsURL), usageSample{}, counters}
 			if *pidPath != "" {
 				current.Usage = usage.takeSample(ctx)
 			}
@@ -125,29 +121,4 @@ func (p *probe) takeEchoes() (microseconds []int64) {
 	defer p.mutex.Unlock()
 	microseconds, p.echoMicroseconds = p.echoMicroseconds, nil
 	return microseconds
-}
-
-func sendGetRequest(ctx context.Context, url string) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, http.NoBody)
-	if err != nil {
-		return nil, err
-	}
-	return (&http.Client{Timeout: windowLength / 2}).Do(request)
-}
-
-// fetchMetrics returns the series that match recordedMetrics, or nil if url does not answer.
-func fetchMetrics(ctx context.Context, url string) map[string]float64 {
-	response, err := sendGetRequest(ctx, url)
-	if err != nil {
-		return nil
-	}
-	defer response.Body.Close()
-	metrics := map[string]float64{}
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-		name, text, _ := strings.Cut(lines.Text(), " ")
-		if value, err := strconv.ParseFloat(text, 64); err == nil && recordedMetrics.MatchString(lines.Text()) {
-			metrics[name] = value
-		}
-	}
-	return metrics
 }

@@ -6,12 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -33,7 +30,7 @@ func newReportCommand() *cobra.Command {
 type window struct {
 	clientEchoes, peerEchoes []int64 // microseconds
 	// totals has the sum over the servers of each gauge, and of each counter's increase.
-	totals map[string]float64
+	totals metricValues
 	usage  usageSample
 }
 
@@ -41,32 +38,22 @@ type windowsByEndTime map[int64]*window
 
 func (all windowsByEndTime) ensureWindow(endTime int64) *window {
 	if all[endTime] == nil {
-		all[endTime] = &window{totals: map[string]float64{}}
+		all[endTime] = &window{totals: metricValues{}}
 	}
 	return all[endTime]
 }
 
 // addSamples takes the output of one machine's probe.
-func (all windowsByEndTime) addSamples(content []byte) error {
-	var previous map[string]float64
-	for line := range bytes.Lines(content) {
-		var current sample
-		if err := json.Unmarshal(line, &current); err != nil {
-			return err
-		}
+func (all windowsByEndTime) addSamples(samples []sample) {
+	var previous metricValues
+	for _, current := range samples {
 		w := all.ensureWindow(current.EndTime)
 		if current.IsServer {
 			w.peerEchoes = append(w.peerEchoes, current.EchoMicroseconds...)
 		} else {
 			w.clientEchoes = append(w.clientEchoes, current.EchoMicroseconds...)
 		}
-		if current.Metrics["process_cpu_seconds_total"] < previous["process_cpu_seconds_total"] && current.Metrics != nil {
-			previous = nil // the server has restarted
-		}
-		for name, value := range current.Metrics {
-			if strings.Contains(name, "_total") || strings.Contains(name, "_duration_") {
-				value -= previous[name]
-			}
+		for name, value := range current.Metrics.subtractCounters(previous) {
 			w.totals[name] += value
 		}
 		if current.Metrics != nil {
@@ -74,32 +61,17 @@ func (all windowsByEndTime) addSamples(content []byte) error {
 		}
 		w.usage.addServer(current.Usage)
 	}
-	return nil
 }
 
-func (w *window) sumMetric(name string) (sum float64) {
-	for series, value := range w.totals {
-		if series == name || strings.HasPrefix(series, name+"{") {
-			sum += value
+func parseLines[T any](content []byte) (values []T, err error) {
+	for line := range bytes.Lines(content) {
+		var value T
+		if err := json.Unmarshal(line, &value); err != nil {
+			return nil, err
 		}
+		values = append(values, value)
 	}
-	return sum
-}
-
-// formatCommitP99 returns the upper bound of the bucket with the p99 from arrival at the leader to acknowledgement.
-func (w *window) formatCommitP99() string {
-	const prefix = `pacelog_append_duration_seconds_bucket{le="`
-	if w.totals[prefix+`+Inf"}`] == 0 {
-		return "-"
-	}
-	p99 := math.Inf(1)
-	for series, count := range w.totals {
-		bound, err := strconv.ParseFloat(strings.TrimSuffix(strings.TrimPrefix(series, prefix), `"}`), 64)
-		if err == nil && count >= 0.99*w.totals[prefix+`+Inf"}`] {
-			p99 = min(p99, bound*1000)
-		}
-	}
-	return loadgen.Millis(p99).String()
+	return values, nil
 }
 
 func getQuantile(microseconds []int64, fraction float64) loadgen.Millis {
@@ -132,6 +104,7 @@ type run struct {
 	result   *loadgen.Result
 	windows  windowsByEndTime
 	catchUps catchUps
+	machines []machineRecord
 }
 
 func readRun(directories []string) (*run, error) {
@@ -142,10 +115,14 @@ func readRun(directories []string) (*run, error) {
 		results = append(results, result)
 		return err
 	}
-	parsers := map[string]func([]byte) error{
-		"t3.json": addResult, "t5.json": addResult, "probe.jsonl": r.windows.addSamples, "catch-up.jsonl": r.catchUps.addEvents,
-	}
 	for _, directory := range directories {
+		var samples []sample
+		var events []catchUp
+		parsers := map[string]func([]byte) error{
+			"t3.json": addResult, "t5.json": addResult,
+			"probe.jsonl":    func(content []byte) (err error) { samples, err = parseLines[sample](content); return err },
+			"catch-up.jsonl": func(content []byte) (err error) { events, err = parseLines[catchUp](content); return err },
+		}
 		for name, parse := range parsers {
 			path := filepath.Join(directory, name)
 			content, err := os.ReadFile(path)
@@ -156,6 +133,10 @@ func readRun(directories []string) (*run, error) {
 				return nil, fmt.Errorf("%s: %w", path, err)
 			}
 		}
+		r.windows.addSamples(samples)
+		r.catchUps.addEvents(events)
+		lastStart := slices.IndexFunc(events, func(event catchUp) bool { return event.StartTime == events[len(events)-1].StartTime })
+		r.machines = append(r.machines, machineRecord{getMachineName(directory), samples, events[max(lastStart, 0):]})
 	}
 	if len(results) == 0 {
 		return nil, fmt.Errorf("no t3.json or t5.json in %q", directories)
@@ -182,11 +163,11 @@ func writeReport(output io.Writer, directories []string) error {
 		p99, lag := latency.GetQuantile(0.99), result.GeneratorLag.GetWindows(index, index+1).GetWorstP99()
 		appendCount := float64(latency.AcknowledgedCount)
 		fmt.Fprintf(table, "%d\t%d\t%v\t%v\t%v\t%v\t%v\t%v\t%.0f\t%.0f\t%.0f\t%.2f\t%.0f\t%.0f\t %s\n",
-			int64(index)*seconds, latency.AcknowledgedCount/seconds, latency.GetQuantile(0.5), p99, w.formatCommitP99(), lag,
+			int64(index)*seconds, latency.AcknowledgedCount/seconds, latency.GetQuantile(0.5), p99, w.totals.formatCommitQuantile(0.99), lag,
 			getQuantile(w.clientEchoes, 0.99), getQuantile(w.peerEchoes, 0.99),
 			w.usage.CPUSeconds*1e6/appendCount, w.usage.DiskBytes/appendCount, w.usage.PeerBytes/appendCount,
 			w.usage.PeerPackets/appendCount, w.usage.ResidentBytes/(1<<20),
-			w.sumMetric("pacelog_replicas_in_step"), w.attributeLatency(p99, lag))
+			w.totals.sumMetric("pacelog_replicas_in_step"), w.attributeLatency(p99, lag))
 	}
 	fmt.Fprint(table, "\n", r.catchUps.formatLines(result.StartTime), result.FormatSummary())
 	return errors.Join(table.Flush(), result.Err())

@@ -21,13 +21,13 @@ func TestAMissIsAttributedToTheTestBedOnlyIfItsTailCoversTheExcess(t *testing.T)
 
 func TestCountersBecomeIncreasesAcrossARestart(t *testing.T) {
 	windows := windowsByEndTime{}
-	require.NoError(t, windows.addSamples([]byte(`{"end_time":5,"metrics":{"process_cpu_seconds_total":10}}
+	windows.addSamples(mustParseLines[sample](t, `{"end_time":5,"metrics":{"process_cpu_seconds_total":10}}
 {"end_time":10,"metrics":{"process_cpu_seconds_total":14}}
 {"end_time":15}
 {"end_time":20,"metrics":{"process_cpu_seconds_total":2}}
-`)))
+`))
 	for endTime, expected := range map[int64]float64{10: 4, 15: 0, 20: 2} {
-		require.InDelta(t, expected, windows[endTime].sumMetric("process_cpu_seconds_total"), 0)
+		require.InDelta(t, expected, windows[endTime].totals.sumMetric("process_cpu_seconds_total"), 0)
 	}
 }
 
@@ -42,11 +42,36 @@ func TestPeerTrafficSurvivesClosedConnections(t *testing.T) {
 
 func TestARackIsInStepWithItsLastServer(t *testing.T) {
 	var all catchUps
-	require.NoError(t, all.addEvents([]byte(`{"start_time":130}
+	all.addEvents(mustParseLines[catchUp](t, `{"start_time":130}
 {"start_time":130,"end_time":134}
 {"start_time":160}
-`)))
-	require.NoError(t, all.addEvents([]byte(`{"start_time":130.5,"end_time":137.5}`)))
+`))
+	all.addEvents(mustParseLines[catchUp](t, `{"start_time":130.5,"end_time":137.5}`))
 	require.Equal(t, "restart at 30 s, server count 2: in step after 7.5 s\nrestart at 60 s, server count 1: never in step\n",
 		all.formatLines(time.Unix(100, 0)))
+}
+
+func mustParseLines[T any](t *testing.T, text string) []T {
+	t.Helper()
+	values, err := parseLines[T]([]byte(text))
+	require.NoError(t, err)
+	return values
+}
+
+func TestAReplicaEndsAPhaseWhenItsGaugeStopsFallingBack(t *testing.T) {
+	machine := machineRecord{progress: mustParseLines[catchUp](t, `{"start_time":100,"machine":{"time":101}}
+{"start_time":100,"machine":{"time":102},"metrics":{"pacelog_replicas":4,"pacelog_replicas_in_step":3}}
+{"start_time":100,"machine":{"time":103},"metrics":{"pacelog_replicas":4,"pacelog_replicas_in_step":1}}
+{"start_time":100,"machine":{"time":104},"metrics":{"pacelog_replicas":4,"pacelog_replicas_in_step":3}}
+`)}
+	require.Equal(t, []float64{2, 4, 4, math.Inf(1)}, machine.getPhaseEnds("pacelog_replicas_in_step"))
+}
+
+func TestUtilizationCountsARestartedServerFromZero(t *testing.T) {
+	start := machineCounters{Time: 100, ServerID: 1, ServerTime: 500, BusyTime: 600, DiskBytes: map[string]float64{"a": 9e9}}
+	end := machineCounters{
+		Time: 110, CoreCount: 2, ServerID: 2, ServerTime: 10, BusyTime: 614, StealTime: 1, RunQueueTime: 5,
+		DiskBusyTimes: map[string]float64{"a": 1, "b": 3}, DiskBytes: map[string]float64{"a": 9e9, "b": 2e8},
+	}
+	require.Equal(t, "50\t20\t5\t25\t0.5\t30\t20\t0\t", formatUtilization(start, end))
 }

@@ -3,12 +3,9 @@ package main
 import (
 	"context"
 	"log"
-	"os"
 	"os/exec"
 	"strconv"
 	"strings"
-
-	"github.com/prometheus/procfs"
 )
 
 // usageSample is what servers used in one window. The kernel counts it, so it is comparable between systems.
@@ -41,9 +38,7 @@ type serverUsage struct {
 
 // takeSample returns zero while the server is down.
 func (s *serverUsage) takeSample(ctx context.Context) usageSample {
-	content, _ := os.ReadFile(s.pidPath)
-	pid, _ := strconv.Atoi(strings.TrimSpace(string(content)))
-	process, err := procfs.NewProc(pid)
+	process, err := findServer(s.pidPath)
 	if err != nil {
 		return usageSample{}
 	}
@@ -52,8 +47,8 @@ func (s *serverUsage) takeSample(ctx context.Context) usageSample {
 	if statErr != nil || err != nil {
 		return usageSample{}
 	}
-	if pid != s.pid {
-		s.pid, s.cpuSeconds, s.diskBytes = pid, 0, 0
+	if process.PID != s.pid {
+		s.pid, s.cpuSeconds, s.diskBytes = process.PID, 0, 0
 	}
 	// Each connection is counted once, in both directions, by the server that accepted it.
 	sockets, err := exec.CommandContext(ctx, "ss", "-tinHO", "state", "established", "src", s.peerAddress).Output()
