@@ -29,8 +29,18 @@ Now every candidate is read, and the lookup answers only if one of them can have
 partitions, and their availability. Choosing by timestamp would always answer, but clients set timestamps, so they can only cause a refusal. Refusing every
 key with two records would end the feature at a topic's first growth. Keeping tombstones forever in a grown topic would cover neither retention nor the other four cases.
 The test for a removed record is coarse: a log start or a compaction point above 0. The purge point would be no better after a day, because it advances without tombstones too.
-The lookup does not know which partitioner wrote a key, so it also refuses some that have a clear answer: 928 of about 6,300 lookups of 12 keys, in one run with
-continuous compaction after a growth from 2 to 5 partitions. A parameter that names the partitioner would remove part of those and the second lookup; it was not built.
+
+That design still guessed. It took a removal in the other partitioner's partition for irrelevant, and so returned the older of two values once the newer was gone
+(`TestGetReturnsNoReplacedValueOfAKeyWithTwoPartitioners`). Nothing that remains in the log tells that history from one with a single partitioner, so the fact must come from the caller.
+
+| Option | Verdict |
+|---|---|
+| Always murmur2 | Every key that librdkafka wrote would get 404, which is a wrong answer too |
+| Infer the partitioner from the keys that the index has seen | The evidence can be removed with the record |
+| A topic setting | It needs a catalog change, and no producer is held to it |
+| **A parameter, and without it a refusal whenever any other candidate may have removed a record** | Chosen. A named partitioner also halves the lookups |
+
+The price: in a compacted topic of N partitions, a lookup without the parameter is refused for about (N-1)/N of the keys. The error names the parameter.
 
 **Diagnosis, not a benchmark:** one node, one run, on a machine with twice as many busy threads as cores. The group had 2.08 million distinct keys with 1 KB of telemetry each.
 

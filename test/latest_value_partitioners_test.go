@@ -1,7 +1,6 @@
 package test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +8,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"pacelog/internal/api"
-	"pacelog/internal/expectedtest"
 	"pacelog/test/testcluster"
 )
 
@@ -25,8 +23,11 @@ func TestGetReturnsNoReplacedValueOfAKeyWithTwoPartitioners(t *testing.T) {
 	deleted, err := kadm.NewClient(client).DeleteRecords(t.Context(), kadm.Offsets{"shipments": {1: {Topic: "shipments", Partition: 1, At: -1}}})
 	require.NoError(t, err)
 	require.NoError(t, deleted.Error())
-	if value := cluster.Run("", "get", "shipments", key).Stdout; value != "" {
-		err = fmt.Errorf("get returned %q", value)
-	}
-	expectedtest.RequireFailure(t, err, `returned "replaced\n"`)
+	requireCommandError(t, cluster.Run("", "get", "shipments", key), "may have its newest record in any of the partitions [0 1]")
+
+	// A named partitioner defines the key's partition.
+	require.Equal(t, "replaced\n", cluster.MustRun("", "get", "shipments", key, "--partitioner=murmur2"))
+	requireCommandError(t, cluster.Run("", "get", "shipments", key, "--partitioner=crc32"), "has no value")
+	requireCommandError(t, cluster.Run("", "get", "shipments", key, "--partitioner=crc32", "--group=0"), "not both")
+	requireCommandError(t, cluster.Run("", "get", "shipments", key, "--partitioner=fnv1a"), "expected one of: any, murmur2, crc32")
 }

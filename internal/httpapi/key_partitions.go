@@ -7,24 +7,36 @@ import (
 	"pacelog/internal/controller"
 )
 
-// keyPlacement holds the partitions of a key under the default partitioners of Kafka and librdkafka, for one partition count.
-type keyPlacement [2]int
+// The values of the partitioner parameter: the default of the Java client, franz-go and this API, that of librdkafka, or either.
+const (
+	anyPartitioner     = "any"
+	murmur2Partitioner = "murmur2"
+	crc32Partitioner   = "crc32"
+)
+
+// keyPlacement holds the partitions of a key under each partitioner that may have written it, for one partition count.
+type keyPlacement []int
 
 // listKeyPlacements has one entry for each partition count that the topic has had, oldest first.
-func listKeyPlacements(topic *controller.Topic, key []byte) (placements []keyPlacement) {
+func listKeyPlacements(topic *controller.Topic, key []byte, partitioner string) (placements []keyPlacement) {
 	for _, groupCount := range slices.Concat(topic.PreviousGroupCounts, []int{len(topic.Groups)}) {
-		placements = append(placements, keyPlacement{mapKey(key, groupCount), int(crc32.ChecksumIEEE(key)) % groupCount})
+		var placement keyPlacement
+		if partitioner != crc32Partitioner {
+			placement = append(placement, mapKey(key, groupCount))
+		}
+		if partitioner != murmur2Partitioner {
+			placement = append(placement, int(crc32.ChecksumIEEE(key))%groupCount)
+		}
+		placements = append(placements, placement)
 	}
 	return placements
 }
 
-// listKeyPartitions returns where the default partitioners of Kafka and librdkafka have put key, oldest first.
-func listKeyPartitions(topic *controller.Topic, key []byte) (indexes []int) {
-	for _, placement := range listKeyPlacements(topic, key) {
-		for _, index := range placement {
-			if !slices.Contains(indexes, index) {
-				indexes = append(indexes, index)
-			}
+// listKeyPartitions returns each partition of placements once, oldest first.
+func listKeyPartitions(placements []keyPlacement) (indexes []int) {
+	for _, index := range slices.Concat(placements...) {
+		if !slices.Contains(indexes, index) {
+			indexes = append(indexes, index)
 		}
 	}
 	return indexes
@@ -48,8 +60,10 @@ type keyCandidate struct {
 func hasKeyMoved(placements []keyPlacement, from, to int) bool {
 	for generation, earlier := range placements {
 		for _, later := range placements[generation+1:] {
-			if earlier[0] == from && later[0] == to || earlier[1] == from && later[1] == to {
-				return true
+			for partitioner := range earlier {
+				if earlier[partitioner] == from && later[partitioner] == to {
+					return true
+				}
 			}
 		}
 	}
@@ -60,6 +74,9 @@ func hasKeyMoved(placements []keyPlacement, from, to int) bool {
 // partition has a record. Offsets give no order between partitions, so a record replaces another only if the key has moved
 // to its partition and never back. Clients set timestamps, so those only veto that order, as they do after an append by a
 // producer that has not learned of a growth.
+//
+// A removed record has no timestamp, so any partition that may have removed one is returned. The exception is a partition
+// that a named partitioner has left for good: the caller has then defined the key's partition.
 func listNewestPartitions(placements []keyPlacement, candidates []keyCandidate) (indexes []int) {
 	holders := slices.DeleteFunc(slices.Clone(candidates), func(candidate keyCandidate) bool { return !candidate.hasRecord })
 	newest := slices.DeleteFunc(slices.Clone(holders), func(older keyCandidate) bool {
@@ -71,9 +88,12 @@ func listNewestPartitions(placements []keyPlacement, candidates []keyCandidate) 
 	if len(newest) == 0 { // The moves of the two partitioners form a cycle.
 		newest = holders
 	}
+	isPartitionerNamed := len(placements[0]) == 1
 	for _, candidate := range candidates {
-		isSuccessor := func(holder keyCandidate) bool { return hasKeyMoved(placements, holder.index, candidate.index) }
-		if slices.Contains(newest, candidate) || candidate.mayHaveRemoved && slices.ContainsFunc(newest, isSuccessor) {
+		mayReplace := func(holder keyCandidate) bool {
+			return !isPartitionerNamed || hasKeyMoved(placements, holder.index, candidate.index)
+		}
+		if slices.Contains(newest, candidate) || candidate.mayHaveRemoved && slices.ContainsFunc(newest, mayReplace) {
 			indexes = append(indexes, candidate.index)
 		}
 	}

@@ -16,17 +16,21 @@ func TestNewestPartitionsAreThoseThatNoOtherReplaces(t *testing.T) {
 		states     []keyState // by partition
 		expected   []int
 	}{
-		"no record":                    {grown, []keyState{removed, removed, empty}, nil},
-		"retention without a growth":   {unchanged, []keyState{removed, older}, []int{1}},
-		"both partitioners":            {unchanged, []keyState{older, newer}, []int{0, 1}},
-		"only before the growth":       {grown, []keyState{older, empty, empty}, []int{0}},
-		"a successor removed records":  {grown, []keyState{older, empty, removed}, []int{0, 2}},
-		"retention after the growth":   {grown, []keyState{removed, older, removed}, []int{1}},
-		"equal timestamps":             {grown, []keyState{older, empty, older}, []int{2}},
-		"outdated metadata":            {grown, []keyState{newer, older, empty}, []int{0, 1}},
-		"return to a former partition": {[]keyPlacement{{0, 0}, {1, 0}, {0, 0}}, []keyState{older, newer}, []int{0, 1}},
-		"opposite moves":               {[]keyPlacement{{0, 1}, {1, 0}}, []keyState{older, newer}, []int{0, 1}},
-		"cycle of four partitions":     {[]keyPlacement{{0, 2}, {1, 3}, {2, 0}}, []keyState{older, older, older, older}, []int{0, 1, 2, 3}},
+		"no record":                     {grown, []keyState{removed, removed, empty}, nil},
+		"retention without a growth":    {unchanged, []keyState{removed, older}, []int{0, 1}},
+		"no removal without a growth":   {unchanged, []keyState{empty, older}, []int{1}},
+		"both partitioners":             {unchanged, []keyState{older, newer}, []int{0, 1}},
+		"only before the growth":        {grown, []keyState{older, empty, empty}, []int{0}},
+		"a successor removed records":   {grown, []keyState{older, empty, removed}, []int{0, 2}},
+		"retention after the growth":    {grown, []keyState{removed, older, empty}, []int{0, 1}},
+		"named, left partition removed": {[]keyPlacement{{0}, {1}}, []keyState{removed, older}, []int{1}},
+		"named, new partition removed":  {[]keyPlacement{{0}, {1}}, []keyState{older, removed}, []int{0, 1}},
+		"named, return and removal":     {[]keyPlacement{{0}, {1}, {0}}, []keyState{removed, older}, []int{0, 1}},
+		"equal timestamps":              {grown, []keyState{older, empty, older}, []int{2}},
+		"outdated metadata":             {grown, []keyState{newer, older, empty}, []int{0, 1}},
+		"return to a former partition":  {[]keyPlacement{{0, 0}, {1, 0}, {0, 0}}, []keyState{older, newer}, []int{0, 1}},
+		"opposite moves":                {[]keyPlacement{{0, 1}, {1, 0}}, []keyState{older, newer}, []int{0, 1}},
+		"cycle of four partitions":      {[]keyPlacement{{0, 2}, {1, 3}, {2, 0}}, []keyState{older, older, older, older}, []int{0, 1, 2, 3}},
 	} {
 		var candidates []keyCandidate
 		for index, state := range test.states {

@@ -16,7 +16,7 @@ import (
 	"pacelog/internal/version"
 )
 
-var latestParameters = []string{"key", "key_base64", "partition", "topic_id", "encoding", "timeout_ms"}
+var latestParameters = []string{"key", "key_base64", "partition", "partitioner", "topic_id", "encoding", "timeout_ms"}
 
 // getLatestRecord returns the newest committed record of a key.
 func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
@@ -29,6 +29,7 @@ func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, princip
 	}
 	query := parseParameters(r, latestParameters)
 	key, requestedIndex, expectedTopicID := query.getKey(), query.getPartition(), query.getTopicID()
+	partitioner := query.getChoice("partitioner", anyPartitioner, murmur2Partitioner, crc32Partitioner)
 	c := &cursor{
 		server: s, consistency: node.Linearizable, timeout: query.getDuration("timeout_ms", defaultTimeout, time.Millisecond),
 		forceBase64: query.getChoice("encoding", "auto", "base64") == "base64", filter: recordFilter{minTimestamp: math.MinInt64, maxTimestamp: math.MaxInt64},
@@ -38,6 +39,8 @@ func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, princip
 		return query.failure
 	case key == nil:
 		return newError(errInvalid, "give key or key_base64")
+	case requestedIndex != noPartition && partitioner != anyPartitioner:
+		return newError(errInvalid, "give partition or partitioner, not both")
 	case s.node.GetCatalog().ClusterVersion < version.Cluster5:
 		return newError(errInvalid, "the lookup of a key needs cluster version 5; run 'pacelog cluster finalize-upgrade'")
 	}
@@ -53,7 +56,7 @@ func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, princip
 	defer c.memory.Release()
 	var found latestRecord
 	if requestedIndex == noPartition {
-		found, failure = c.searchPartitions(r.Context(), topic, key)
+		found, failure = c.searchPartitions(r.Context(), topic, key, partitioner)
 	} else if c.target, failure = s.getIndexedPartition(topic, requestedIndex); failure == nil {
 		found, failure = c.readLatestRecord(r.Context(), key)
 	}
@@ -70,22 +73,27 @@ func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, princip
 	return nil
 }
 
-// searchPartitions reads every partition in which a default partitioner has put key, and leaves c.target at that of the result.
-func (c *cursor) searchPartitions(ctx context.Context, topic *controller.Topic, key []byte) (found latestRecord, failure *apiError) {
+// searchPartitions reads every partition in which partitioner has put key, and leaves c.target at that of the result.
+func (c *cursor) searchPartitions(ctx context.Context, topic *controller.Topic, key []byte, partitioner string) (found latestRecord, failure *apiError) {
+	placements := listKeyPlacements(topic, key, partitioner)
 	var candidates []keyCandidate
-	for _, index := range listKeyPartitions(topic, key) {
+	for _, index := range listKeyPartitions(placements) {
 		c.target = partition{topic, index}
 		if found, failure = c.readLatestRecord(ctx, key); failure != nil {
 			return latestRecord{}, failure
 		}
 		candidates = append(candidates, keyCandidate{index, found.keyState})
 	}
-	switch indexes := listNewestPartitions(listKeyPlacements(topic, key), candidates); {
+	switch indexes := listNewestPartitions(placements, candidates); {
 	case len(indexes) == 0:
 		return latestRecord{}, nil
 	case len(indexes) > 1:
-		return latestRecord{}, newError(errAmbiguousKey, "key %s of topic %q may have its newest record in any of the partitions %v; give partition (--group)",
-			quoteInput(string(key)), topic.Name, indexes)
+		remedy := "partition (--group)"
+		if partitioner == anyPartitioner {
+			remedy = "the producers' partitioner (--partitioner), which is crc32 for librdkafka and murmur2 for Java, franz-go and pacelog, or " + remedy
+		}
+		return latestRecord{}, newError(errAmbiguousKey, "key %s of topic %q may have its newest record in any of the partitions %v; give %s",
+			quoteInput(string(key)), topic.Name, indexes, remedy)
 	case indexes[0] != c.target.index: // The reservation covers only the last body.
 		c.target = partition{topic, indexes[0]}
 		return c.readLatestRecord(ctx, key)

@@ -132,14 +132,18 @@ paths:
       operationId: getLatestRecord
       summary: Get the latest committed record of a key
       description: >-
-        Linearizable within a partition. Without partition, it reads those of the default partitioners of Kafka and librdkafka for
-        every partition count that the topic has had, and gives 409 ambiguous_key unless only one can have the newest record.
+        Linearizable within a partition. Without partition, it reads those of the partitioner for every partition count that
+        the topic has had, and gives 409 ambiguous_key unless only one can have, or have had, the newest record.
         A missing key or a tombstone gives 404 unknown_key.
       parameters:
         - $ref: "#/components/parameters/topic"
         - {name: key, in: query, description: The key as text. This or key_base64 is required., schema: {type: string}}
         - $ref: "#/components/parameters/key_base64"
         - {name: partition, in: query, description: The only partition to search., schema: {type: integer, minimum: 0, maximum: 2147483647}}
+        - name: partitioner
+          in: query
+          description: How the producers map keys to partitions. The default is murmur2 in Java, franz-go and this API, and crc32 in librdkafka.
+          schema: {type: string, enum: [any, murmur2, crc32], default: any}
         - $ref: "#/components/parameters/topic_id"
         - $ref: "#/components/parameters/encoding"
         - $ref: "#/components/parameters/timeout_ms"

@@ -108,7 +108,7 @@ func (s *Server) getTopic(w http.ResponseWriter, r *http.Request, principal *aut
 	}
 	response := topicResponse{Topic: name, TopicID: formatTopicID(topic)}
 	if key != nil {
-		response.KeyPartitions = listKeyPartitions(topic, key)
+		response.KeyPartitions = listKeyPartitions(listKeyPlacements(topic, key, anyPartitioner))
 		response.Partitions = append(response.Partitions, s.describePartition(partition{topic, mapKey(key, len(topic.Groups))}))
 	} else {
 		for index := range topic.Groups {
