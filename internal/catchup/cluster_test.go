@@ -61,6 +61,8 @@ func (r *testReplica) ReleaseStore()                { r.acquiredCount-- }
 func (r *testReplica) GetRedundancy() int           { return r.redundancy }
 func (r *testReplica) IsUrgent() bool               { return r.isUrgent }
 
+func (r *testReplica) GetScheduler(iosched.Class) *iosched.Scheduler { return r.node.scheduler }
+
 func (r *testReplica) CanServeAs(replicaID uint64) bool { return replicaID == uint64(r.node.id)+1 }
 
 func (r *testReplica) GetGaps() (gaps []segment.Range) {
@@ -107,6 +109,7 @@ type testNode struct {
 	id              ids.Node
 	loop            *looptest.Loop
 	fs              *memfs.FS
+	scheduler       *iosched.Scheduler
 	engine          *Engine
 	replicas        map[ids.Group]*testReplica
 	egress, ingress link
@@ -151,7 +154,8 @@ func (n *testNode) startProcess() {
 	cluster := n.cluster
 	n.isDown, n.loop = false, cluster.clock.NewLoop()
 	n.loop.GetDoneDelay = func() time.Duration { return n.jobTime }
-	n.engine = NewEngine(n.loop, n, iosched.New(n.loop), slog.New(slog.DiscardHandler), cluster.options)
+	n.scheduler = iosched.New(n.loop)
+	n.engine = NewEngine(n.loop, n, n.scheduler, slog.New(slog.DiscardHandler), cluster.options)
 	var runTick func()
 	runTick = func() {
 		n.engine.HandleTick(load.Load{Budget: load.DivideTarget(cluster.latencyTarget), RoundTrip: n.engine.GetBaseRoundTrip()})

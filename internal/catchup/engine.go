@@ -22,7 +22,6 @@ const defaultMaxInflightBytes = 16 << 20
 type environment struct {
 	loop    loop.Loop
 	host    Host
-	disk    *iosched.Scheduler
 	logger  *slog.Logger
 	options Options
 }
@@ -35,9 +34,9 @@ type Engine struct {
 	pacer    pacer
 }
 
-// NewEngine returns an idle engine.
+// NewEngine returns an idle engine. It uses disk only to apply options.
 func NewEngine(eventLoop loop.Loop, host Host, disk *iosched.Scheduler, logger *slog.Logger, options Options) *Engine {
-	shared := &environment{loop: eventLoop, host: host, disk: disk, logger: logger, options: options}
+	shared := &environment{loop: eventLoop, host: host, logger: logger, options: options}
 	if options.getFixedWindowBytes() > 0 {
 		disk.DisablePacing(iosched.BackfillRead)
 		disk.DisablePacing(iosched.BackfillWrite)
@@ -133,7 +132,7 @@ func (e *Engine) TakeReplayBytes() int { return e.pacer.takeReplayBytes(e.loop.N
 // HandleTick is called every 25 ms.
 func (e *Engine) HandleTick(current load.Load) {
 	now := e.loop.Now()
-	e.pacer.adjustLimits(now, current, e.sender.sentBytes, e.receiver.isDiskBacklogged())
+	e.pacer.adjustLimits(now, current, e.sender.sentBytes, e.receiver.areDisksBacklogged())
 	e.receiver.handleTick(now)
 	e.sender.handleTick(now)
 }
@@ -149,6 +148,6 @@ const (
 )
 
 // getChunkBytes returns a size of which the network window holds four and the disk window two.
-func (e *environment) getChunkBytes(network *window, class iosched.Class) int64 {
-	return min(max(min(network.getBytes()/4, e.disk.GetWindowBytes(class)/2), minChunkBytes), maxChunkBytes, network.maxBytes)
+func getChunkBytes(network *window, disk *iosched.Scheduler, class iosched.Class) int64 {
+	return min(max(min(network.getBytes()/4, disk.GetWindowBytes(class)/2), minChunkBytes), maxChunkBytes, network.maxBytes)
 }

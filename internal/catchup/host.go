@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/transport"
 )
@@ -24,6 +25,8 @@ type Replica interface {
 	// AcquireStore returns the store, which stays open until the matching ReleaseStore.
 	AcquireStore() *segment.Store
 	ReleaseStore()
+	// GetScheduler returns the scheduler of the disk that the store's jobs of class use.
+	GetScheduler(class iosched.Class) *iosched.Scheduler
 	// GetGaps returns the committed ranges that are neither in memory nor written to the store, oldest first.
 	GetGaps() []segment.Range
 	// CanServeAs reports whether this is the replica that a receiver addresses.

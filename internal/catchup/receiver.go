@@ -6,6 +6,7 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/load"
+	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 )
 
@@ -40,9 +41,10 @@ type backfill struct {
 	meter         load.RateMeter // of receivedBytes
 	receivedBytes int64
 
-	gap          segment.Range // the oldest range that has not been received; empty if there is none
-	laterOffsets int64         // in the gaps after it
-	skippedEnd   int64         // no source offers the gaps below it, so the later ones go first
+	gap          segment.Range      // the oldest range that has not been received; empty if there is none
+	laterOffsets int64              // in the gaps after it
+	skippedEnd   int64              // no source offers the gaps below it, so the later ones go first
+	disk         *iosched.Scheduler // not nil while there is a gap or an unwritten block
 	sources      []Source
 	offers       []offer
 	plan         plan
@@ -69,6 +71,7 @@ type receiver struct {
 	lastStreamID     uint64
 	remainingBytes   int64 // as of the last tick
 	unwrittenBytes   int64
+	unwrittenByDisk  map[*iosched.Scheduler]int64
 	abandoned        []abandonedRequest
 	abandonedExpiry  time.Duration
 	fixedRateBucket  load.TokenBucket // for Options.FixedBytesPerSecond
@@ -86,6 +89,7 @@ func newReceiver(shared *environment, receiveWindow *window) *receiver {
 	return &receiver{
 		environment: shared, window: receiveWindow, tickTime: shared.loop.Now(),
 		backfillsByGroup: map[ids.Group]*backfill{}, sourceSpeeds: map[ids.Node]*sourceSpeed{},
+		unwrittenByDisk: map[*iosched.Scheduler]int64{},
 		// A source may still hold streams of this node's previous process.
 		lastStreamID: uint64(shared.loop.GetWallTime().UnixMicro()),
 	}
@@ -181,6 +185,9 @@ func (r *receiver) refreshBackfill(b *backfill) {
 		return
 	}
 	b.sources = slices.Clone(replica.GetSources())
+	if len(b.unwritten) == 0 {
+		b.disk = replica.GetScheduler(iosched.BackfillWrite)
+	}
 	if b.stream != nil && !slices.ContainsFunc(b.sources, b.stream.isServedBy) {
 		r.closeStream(b)
 	}
@@ -318,25 +325,19 @@ func (r *receiver) startStreams() {
 	r.sendRequests()
 }
 
-// selectWaitingBackfill returns the gap that may start now, or nil.
-func (r *receiver) selectWaitingBackfill() *backfill {
-	var best *backfill
+// selectWaitingBackfill returns the gap that may start now, or nil. Each disk has its own streams.
+func (r *receiver) selectWaitingBackfill() (selected *backfill) {
+	now, running := r.loop.Now(), map[*iosched.Scheduler][]priority{}
+	for _, b := range r.running {
+		running[b.disk] = append(running[b.disk], b.priority)
+	}
 	for _, b := range r.backfills {
-		if b.stream == nil && b.hasGap() && b.hasPlan && r.loop.Now() >= b.retryTime && (best == nil || b.priority.isBefore(best.priority)) && r.hasDiskSpace(b) {
-			best = b
+		if b.stream == nil && b.hasGap() && b.hasPlan && now >= b.retryTime && (selected == nil || b.priority.isBefore(selected.priority)) &&
+			canStartStream(b.priority, running[b.disk]) && r.hasDiskSpace(b) {
+			selected = b
 		}
 	}
-	if best == nil {
-		return nil
-	}
-	running := make([]priority, len(r.running))
-	for index, b := range r.running {
-		running[index] = b.priority
-	}
-	if !canStartStream(best.priority, running) {
-		return nil
-	}
-	return best
+	return selected
 }
 
 func (r *receiver) handlePeerDown(peer ids.Node) {

@@ -27,6 +27,7 @@ type outboundStream struct {
 	group        ids.Group
 	replicaID    uint64
 	id           uint64
+	disk         *iosched.Scheduler
 	unread       segment.Range
 	blocks       []segment.Block // read and not sent
 	version      storeVersion    // before the first read of blocks
@@ -106,12 +107,14 @@ func (s *sender) handleQuery(peer ids.Node, query *message) {
 func (s *sender) handleRequest(peer ids.Node, request *message) {
 	stream := s.findStream(peer, request)
 	if stream == nil {
-		if len(s.streams) >= maxOutboundStreams {
+		replica := s.findReplica(request.group, request.replicaID)
+		if replica == nil || len(s.streams) >= maxOutboundStreams {
 			s.sendMessage(peer, message{kind: kindRefusal, group: request.group, stream: request.stream})
 			return
 		}
 		stream = &outboundStream{
 			peer: peer, group: request.group, replicaID: request.replicaID, id: request.stream, unread: request.offsets,
+			disk: replica.GetScheduler(iosched.BackfillRead),
 		}
 		s.streams = append(s.streams, stream)
 	}
@@ -212,7 +215,7 @@ func (s *sender) countUnconfirmedBytes(peer ids.Node) (total int64) {
 
 // getAnswerBytes returns the size that the answer to the oldest request aims for.
 func (s *sender) getAnswerBytes(stream *outboundStream) int64 {
-	return max(min(stream.requests[0].bytes, s.getChunkBytes(s.window, iosched.BackfillRead)), 2)
+	return max(min(stream.requests[0].bytes, getChunkBytes(s.window, stream.disk, iosched.BackfillRead)), 2)
 }
 
 // startReads reads for at most two requests of a stream, and for about two windows in all.
@@ -251,7 +254,7 @@ func (s *sender) readBlocks(stream *outboundStream, readBytes int64) {
 	}
 	var blocks []segment.Block
 	var err error
-	s.disk.SubmitJob(iosched.Job{
+	replica.GetScheduler(iosched.BackfillRead).SubmitJob(iosched.Job{
 		Class:          iosched.BackfillRead,
 		EstimatedBytes: int(min(readBytes, store.EstimateRange(offsets).RawBytes)), // many gaps are far smaller than a request
 		Run: func() (usage vfs.Usage) {

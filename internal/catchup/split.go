@@ -75,7 +75,7 @@ func (r *receiver) isServingOtherPart(b *backfill, source ids.Node) bool {
 
 // splitLargestGap runs in each tick, after all gaps that may start have.
 func (r *receiver) splitLargestGap() {
-	if len(r.running) >= maxStreamCount || r.isDiskBacklogged() {
+	if len(r.running) >= maxStreamCount || r.areDisksBacklogged() {
 		return
 	}
 	var largest *backfill

@@ -159,8 +159,18 @@ func (r *receiver) checkTimeout(b *backfill, now time.Duration) {
 	}
 }
 
-func (r *receiver) isDiskBacklogged() bool {
-	return r.unwrittenBytes >= 4*max(r.disk.GetWindowBytes(iosched.BackfillWrite), minChunkBytes)
+func (r *receiver) isDiskBacklogged(b *backfill) bool {
+	return r.unwrittenByDisk[b.disk] >= 4*max(b.disk.GetWindowBytes(iosched.BackfillWrite), minChunkBytes)
+}
+
+// areDisksBacklogged reports that every stream waits for its disk.
+func (r *receiver) areDisksBacklogged() bool {
+	return len(r.running) > 0 && !slices.ContainsFunc(r.running, func(b *backfill) bool { return !r.isDiskBacklogged(b) })
+}
+
+func (r *receiver) countUnwrittenBytes(b *backfill, change int64) {
+	r.unwrittenBytes += change
+	r.unwrittenByDisk[b.disk] += change
 }
 
 // sendRequests fills the window, unless the disk has enough queued.
@@ -168,12 +178,11 @@ func (r *receiver) sendRequests() {
 	if !r.sendExternalRequests() {
 		return
 	}
-	chunkBytes := r.getChunkBytes(r.window, iosched.BackfillWrite)
 	now := r.loop.Now()
 	if rate := float64(r.options.FixedBytesPerSecond); rate > 0 && now < r.fixedRateBucket.GetReadyTime(rate) {
 		return
 	}
-	for !r.isDiskBacklogged() {
+	for {
 		index := r.selectStream()
 		if index < 0 {
 			return
@@ -187,7 +196,7 @@ func (r *receiver) sendRequests() {
 			r.closeStream(b)
 			continue
 		}
-		bytes := max(chunkBytes, stream.blockBytes, min(stream.blockBytes*9/8, r.window.maxBytes))
+		bytes := max(getChunkBytes(r.window, b.disk, iosched.BackfillWrite), stream.blockBytes, min(stream.blockBytes*9/8, r.window.maxBytes))
 		if !r.hasRoom(bytes) {
 			return
 		}
@@ -222,7 +231,7 @@ func (r *receiver) selectStream() int {
 		if count > 0 && (!stream.hasDelivered || count >= maxPipelineDepth || stream.requestedBytes >= b.plan.bytes) {
 			continue
 		}
-		if rank := count + requestsPerTier*b.priority.tier; rank < lowestRank {
+		if rank := count + requestsPerTier*b.priority.tier; rank < lowestRank && !r.isDiskBacklogged(b) {
 			selected, lowestRank = index, rank
 		}
 	}
@@ -327,6 +336,6 @@ func (r *receiver) acceptBlocks(b *backfill, blocks []segment.Block) {
 	}
 	b.gap.Start, b.plan.bytes, b.queryInterval = blocks[len(blocks)-1].End, max(b.plan.bytes-bytes, 0), 0
 	b.unwritten = append(b.unwritten, blocks...)
-	r.unwrittenBytes += bytes
+	r.countUnwrittenBytes(b, bytes)
 	r.writeBlocks(b)
 }

@@ -74,7 +74,7 @@ func (r *receiver) syncStreams() {
 }
 
 func (r *receiver) submitWrite(b *backfill, replica Replica) {
-	maxJobBytes := min(r.disk.GetWindowBytes(iosched.BackfillWrite)/int64(min(max(len(r.running), 1), 2)), maxWriteBytes)
+	maxJobBytes := min(b.disk.GetWindowBytes(iosched.BackfillWrite)/int64(min(max(len(r.running), 1), 2)), maxWriteBytes)
 	var count int
 	var bytes int64
 	for count < len(b.unwritten) && (count == 0 || bytes+int64(len(b.unwritten[count].Encoded)) <= max(maxJobBytes, minChunkBytes)) {
@@ -84,7 +84,7 @@ func (r *receiver) submitWrite(b *backfill, replica Replica) {
 	store, blocks := replica.AcquireStore(), slices.Clone(b.unwritten[:count])
 	b.isWriting = true
 	var err error
-	r.disk.SubmitJob(iosched.Job{
+	b.disk.SubmitJob(iosched.Job{
 		Class:          iosched.BackfillWrite,
 		EstimatedBytes: int(bytes),
 		Run: func() (usage vfs.Usage) {
@@ -95,7 +95,7 @@ func (r *receiver) submitWrite(b *backfill, replica Replica) {
 			replica.ReleaseStore()
 			b.isWriting = false
 			b.unwritten = slices.Delete(b.unwritten, 0, count)
-			r.unwrittenBytes -= bytes
+			r.countUnwrittenBytes(b, -bytes)
 			b.unsyncedBytes += bytes
 			r.syncStreams()
 			if err != nil {
@@ -125,6 +125,6 @@ func (r *receiver) finishWrite(b *backfill, err error) {
 }
 
 func (r *receiver) discardBlocks(b *backfill) {
-	r.unwrittenBytes -= getEncodedBytes(b.unwritten)
+	r.countUnwrittenBytes(b, -getEncodedBytes(b.unwritten))
 	b.unwritten = nil
 }

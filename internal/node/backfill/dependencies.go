@@ -15,7 +15,7 @@ import (
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
 	CatchUp   CatchUp
-	Scheduler Scheduler
+	Scheduler *iosched.Scheduler
 	Disk      Disk
 	Peers     Peers
 	Groups    Groups
@@ -34,11 +34,6 @@ type CatchUp interface {
 	GetProgress(group ids.Group) *catchup.Progress
 	HandleTick(current load.Load)
 	IsReceiving() bool
-}
-
-// Scheduler is implemented by iosched.Scheduler.
-type Scheduler interface {
-	SetPressure(class iosched.Class, pressure float64)
 }
 
 // Disk is implemented by diskspace.Monitor.

@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/process"
 	"pacelog/internal/raft"
+	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/transport"
 )
@@ -59,6 +60,10 @@ func (b *backfillReplica) AcquireStore() *segment.Store {
 }
 
 func (b *backfillReplica) ReleaseStore() { b.coordinator.Stores.ReleaseStore(b.Group) }
+
+func (b *backfillReplica) GetScheduler(iosched.Class) *iosched.Scheduler {
+	return b.coordinator.Scheduler
+}
 
 func (b *backfillReplica) GetGaps() []segment.Range {
 	return b.coordinator.Reuse.ListGapsToFetch(b.Group)
