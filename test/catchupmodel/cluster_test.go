@@ -1,7 +1,7 @@
 package catchupmodel
 
 import (
-	"encoding/binary"
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/loop/looptest"
@@ -33,35 +32,45 @@ type cluster struct {
 	isUnlimited bool // during the preload
 
 	groups           []ids.Group
-	cumulativeShares []float64 // of the appends, by group
-	keyCount         uint64
+	seeds            []string
+	cumulativeShares []float64        // of the appends, by key
+	streams          []producerStream // by key
+	recordCount      uint64
+	tracedLatencies  []time.Duration // since the last line of the trace
 	replayedBytes    int
 	pendingCount     int
-	restartTime      time.Duration     // 0 before the restart
-	latencies        [][]time.Duration // by the window since restartTime in which the append was sent
+	restartTime      time.Duration     // 0 until the preload has ended
+	latencies        [][]time.Duration // by the window in which the append was sent, from the last before restartTime
 }
 
 func startCluster(tb testing.TB, s scenario, seed byte) *cluster {
 	c := &cluster{scenario: s, tb: tb, clock: looptest.NewScheduler(), source: rand.NewChaCha8([32]byte{seed})}
 	c.random = rand.New(c.source)
-	for index := range seeds {
+	for index := range s.nodeCount {
+		c.seeds = append(c.seeds, fmt.Sprint(index+1))
 		c.machines = append(c.machines, &machine{
 			cluster: c, id: ids.Node(index + 1), fs: memfs.New(1), disk: s.newDisk(c.random),
 			arrivalTimes: map[ids.Node]time.Duration{},
 		})
-		require.NoError(tb, c.machines[index].startProcess())
+	}
+	for _, m := range c.machines {
+		require.NoError(tb, m.startProcess())
 	}
 	first := c.machines[0].node
 	c.awaitCall(func(done func(error)) { first.InitCluster(time.Minute, done) })
-	topic := &controller.CreateTopic{Name: "topic", GroupCount: s.groupCount, ReplicaCount: 3, Config: map[string]string{
+	topic := &controller.CreateTopic{Name: "topic", GroupCount: s.groupCount, ReplicaCount: s.replicaCount, Config: map[string]string{
 		controller.CleanupPolicySetting: "compact", "compaction.retain.bytes": fmt.Sprint(s.retainBytes),
 	}}
+	if s.topicConfig != nil {
+		topic.Config = s.topicConfig
+	}
 	c.awaitCall(func(done func(error)) { first.Execute(controller.Command{CreateTopic: topic}, time.Minute, done) })
 	c.clock.RunFor(2 * time.Second)
 	c.groups = first.GetCatalog().Topics[topic.Name].Groups
 	var total float64
-	for index := range c.groups {
-		total += math.Pow(float64(index+1), -0.8)
+	c.streams = make([]producerStream, max(s.keyCount, s.groupCount))
+	for index := range cmp.Or(s.keyCount, s.groupCount) {
+		total += math.Pow(float64(index+1), -s.skew)
 		c.cumulativeShares = append(c.cumulativeShares, total)
 	}
 	return c
@@ -88,143 +97,89 @@ func (c *cluster) getLinkRate() float64 {
 	return c.linkBytesPerSecond
 }
 
-// appendRecords sends one batch of random values with distinct keys to a group drawn from a Zipf distribution, and
-// retries it until it is acknowledged.
-func (c *cluster) appendRecords(recordCount int, done func()) {
-	records := make([]batch.Record, recordCount)
-	for index := range records {
-		c.keyCount++
-		key := c.keyCount
-		if c.keySpace > 0 {
-			key = c.random.Uint64N(c.keySpace)
-		}
-		records[index] = batch.Record{Key: binary.AppendUvarint(nil, key), Value: make([]byte, recordBytes)}
-		_, _ = c.source.Read(records[index].Value[:c.randomBytes]) // never fails
-	}
-	index, _ := slices.BinarySearch(c.cumulativeShares, c.random.Float64()*c.cumulativeShares[len(c.groups)-1])
-	c.pendingCount++
-	c.sendBatch(c.groups[index], batch.Build(records), func() { c.pendingCount--; done() })
-}
-
-func (c *cluster) sendBatch(group ids.Group, data batch.Batch, done func()) {
-	retryLater := func() { c.clock.After(100*time.Millisecond, func() { c.sendBatch(group, data, done) }) }
-	leader := c.machines[max(c.machines[0].node.GetGroupView(group).Leader, 1)-1]
-	c.runAt(leader.ingress.enqueueBytes(c.clock.Now(), len(data), c.getLinkRate())+c.oneWayDelay, func() {
-		if leader.node == nil {
-			retryLater()
-			return
-		}
-		leader.node.Append(&node.AppendRequest{Group: group, Batch: data, Timeout: time.Minute, Done: func(result node.AppendResult) {
-			if result.Err != nil {
-				retryLater()
-				return
-			}
-			// A tailing consumer gets the batch over the link that carries the acknowledgement.
-			c.runAt(leader.egress.enqueueBytes(c.clock.Now(), len(data), c.getLinkRate())+c.oneWayDelay, done)
-		}})
-	})
-}
-
-// runLiveLoad sends appends at Poisson times until isDone, and then waits for their acknowledgements.
-func (c *cluster) runLiveLoad(description string, isDone func() bool) {
-	isRunning := true
-	var sendNext func()
-	sendNext = func() {
-		if !isRunning {
-			return
-		}
-		sendTime := c.clock.Now()
-		c.appendRecords(c.batchRecordCount, func() { c.recordLatency(sendTime) })
-		meanGap := getTransferTime(int64(c.batchRecordCount*recordBytes), c.liveBytesPerSecond)
-		c.clock.After(drawExponential(c.random, meanGap), sendNext)
-	}
-	sendNext()
-	c.waitUntil(description, isDone)
-	isRunning = false
-	c.waitUntil("all appends are acknowledged", func() bool { return c.pendingCount == 0 })
-}
-
-func (c *cluster) recordLatency(sendTime time.Duration) {
-	if c.restartTime == 0 || sendTime < c.restartTime {
-		return
-	}
-	window := int((sendTime - c.restartTime) / latencyWindow)
-	for len(c.latencies) <= window {
-		c.latencies = append(c.latencies, nil)
-	}
-	c.latencies[window] = append(c.latencies[window], c.clock.Now()-sendTime)
-}
-
-// preloadBacklog appends backlogBytes without hardware limits.
-func (c *cluster) preloadBacklog() {
-	const batchRecordCount, senderCount = 64, 16
-	c.isUnlimited = true
-	remainingBytes := c.backlogBytes
-	var sendNext func()
-	sendNext = func() {
-		if remainingBytes > 0 {
-			remainingBytes -= batchRecordCount * recordBytes
-			c.appendRecords(batchRecordCount, sendNext)
-		}
-	}
-	for range senderCount {
-		sendNext()
-	}
-	c.waitUntil("the preload is acknowledged", func() bool { return c.pendingCount == 0 })
-	c.clock.RunFor(3 * time.Second)
-	c.isUnlimited = false
-}
-
 func (c *cluster) getReport(m *machine) (report *node.Report) {
 	m.node.GetReport(nil, func(result *node.Report) { report = result })
 	require.True(c.tb, c.clock.RunUntil(func() bool { return report != nil }, time.Second))
 	return report
 }
 
-// result covers the windows from the restart until the node was in step.
+// result covers the windows from the restart until the nodes were in step.
 type result struct {
 	inStepTime, worstP99, p999 time.Duration
+	controlP99                 time.Duration // of the last window before the restart
 	replayBytesPerSecond       float64
-	disk                       iosched.Status // of the returning node when it was in step
+	// neededBytes is the size of the values that each returning node lacked at its start.
+	neededBytes map[ids.Node]float64
+	disk        iosched.Status // of the last returning node when all were in step
 }
 
-// measureCatchUp restarts a node that has missed backlogBytes, under live load.
+// measureCatchUp restarts nodes that have missed backlogBytes, under live load.
 func (c *cluster) measureCatchUp() (measured result) {
-	returning := c.machines[2]
-	returning.killProcess()
+	c.visitReturning((*machine).killProcess)
 	c.clock.RunFor(3 * time.Second)
 	c.preloadBacklog()
+	c.restartTime = c.clock.Now() + c.absence
 	if *isTracing {
-		c.traceDisks()
+		c.traceNodes()
 	}
-	c.clock.After(c.absence, func() {
-		c.restartTime = c.clock.Now()
-		require.NoError(c.tb, returning.startProcess())
-		if c.hasReplay {
-			c.startReplay(c.machines[0])
-			c.startReplay(c.machines[1])
-		}
-	})
-	c.runLiveLoad("the node is in step", func() bool {
+	for index := range c.replayCount {
+		c.startReplay(index)
+	}
+	c.startDisturbance()
+	c.scheduleRestart(&measured)
+	c.runLiveLoad("the nodes are in step", func() bool {
 		elapsed := c.clock.Now() - c.restartTime
-		if measured.inStepTime == 0 && returning.node != nil {
-			report := c.getReport(returning)
-			if report.IsReady && report.QuorumCount > c.groupCount && report.CatchUp.GroupCount == 0 {
-				measured.inStepTime, measured.disk = elapsed, report.Disk
-			}
+		if measured.inStepTime == 0 && elapsed > c.crashTime+c.crashDuration && c.areReturningInStep(&measured) {
+			measured.inStepTime = elapsed
 		}
 		return measured.inStepTime > 0 && elapsed/latencyWindow > measured.inStepTime/latencyWindow
 	})
 	measured.replayBytesPerSecond = float64(c.replayedBytes) / (c.clock.Now() - c.restartTime).Seconds()
-	windows := c.latencies[:measured.inStepTime/latencyWindow+1]
+	windows := c.latencies[1 : measured.inStepTime/latencyWindow+2]
 	for _, window := range windows {
 		measured.worstP99 = max(measured.worstP99, getQuantile(window, 0.99))
 	}
-	measured.p999 = getQuantile(slices.Concat(windows...), 0.999)
+	measured.p999, measured.controlP99 = getQuantile(slices.Concat(windows...), 0.999), getQuantile(c.latencies[0], 0.99)
+	measured.inStepTime -= c.crashDuration
 	return measured
 }
 
+func (c *cluster) visitReturning(visit func(*machine)) {
+	for _, id := range c.returningNodes {
+		visit(c.machines[id-1])
+	}
+}
+
+func (c *cluster) scheduleRestart(measured *result) {
+	start := func() {
+		measured.neededBytes = c.getNeededBytes()
+		c.visitReturning(func(m *machine) { require.NoError(c.tb, m.startProcess()) })
+	}
+	if c.isWiped {
+		c.visitReturning(func(m *machine) { m.fs = memfs.New(1) })
+	}
+	c.runAt(c.restartTime, start)
+	if c.crashTime > 0 {
+		c.runAt(c.restartTime+c.crashTime, func() { c.visitReturning((*machine).killProcess) })
+		c.runAt(c.restartTime+c.crashTime+c.crashDuration, start)
+	}
+}
+
+func (c *cluster) areReturningInStep(measured *result) bool {
+	for _, id := range c.returningNodes {
+		report := c.getReport(c.machines[id-1])
+		if !report.IsReady || report.QuorumCount < report.ReplicaCount || report.ReplicaCount < 2 || report.CatchUp.GroupCount > 0 {
+			return false
+		}
+		measured.disk = report.Disk
+	}
+	return true
+}
+
 func getQuantile(latencies []time.Duration, quantile float64) time.Duration {
+	if len(latencies) == 0 {
+		return 0
+	}
 	slices.Sort(latencies)
 	return latencies[int(quantile*float64(len(latencies)-1))]
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"pacelog/internal/load"
 	"pacelog/internal/storage/vfs"
 )
 
@@ -17,11 +18,11 @@ func getTransferTime(byteCount int64, bytesPerSecond float64) time.Duration {
 }
 
 // newQueueDevice serves reads, writes and syncs one at a time.
-func newQueueDevice(bytesPerSecond float64, syncTime time.Duration) device {
+func newQueueDevice(costs load.Device) device {
 	var idleTime time.Duration
 	return func(now time.Duration, usage vfs.Usage) time.Duration {
-		idleTime = max(idleTime, now) + getTransferTime(usage.ReadBytes+usage.WrittenBytes, bytesPerSecond) +
-			time.Duration(usage.SyncCount)*syncTime
+		byteCount := float64(usage.ReadBytes + usage.WrittenBytes)
+		idleTime = max(idleTime, now) + costs.GetTime(byteCount, min(byteCount, 1), float64(usage.SyncCount))
 		return idleTime
 	}
 }
@@ -78,10 +79,14 @@ func drawExponential(random *rand.Rand, mean time.Duration) time.Duration {
 }
 
 // link is one direction of a network interface: a queue with a fixed rate.
-type link struct{ idleTime time.Duration }
+type link struct {
+	idleTime     time.Duration
+	carriedBytes int
+}
 
 // enqueueBytes returns when a packet that arrives at now has left the link.
 func (l *link) enqueueBytes(now time.Duration, byteCount int, bytesPerSecond float64) time.Duration {
+	l.carriedBytes += byteCount
 	l.idleTime = max(l.idleTime, now) + getTransferTime(int64(byteCount), bytesPerSecond)
 	return l.idleTime
 }

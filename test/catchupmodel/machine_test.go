@@ -15,8 +15,6 @@ import (
 	"pacelog/internal/transport"
 )
 
-var seeds = []string{"1", "2", "3"}
-
 // machine is one node's hardware. It is that node's network.
 type machine struct {
 	cluster         *cluster
@@ -24,6 +22,7 @@ type machine struct {
 	fs              vfs.FS
 	disk            device
 	egress, ingress link
+	issued          issuedWork
 	// arrivalTimes keeps the packets to each machine in order despite jitter.
 	arrivalTimes map[ids.Node]time.Duration
 
@@ -38,7 +37,7 @@ func (m *machine) startProcess() (err error) {
 	m.loop = &timedLoop{Loop: c.clock.NewLoop(), machine: m}
 	m.loop.GetBatchDelay = c.drawSchedulingDelay
 	config := node.Config{
-		ID: m.id, DataDirectory: "/", Seeds: seeds, MemoryLimitBytes: memory.BaseLimitBytes,
+		ID: m.id, DataDirectory: "/", Seeds: c.seeds, Rack: fmt.Sprint((m.id - 1) % 3), MemoryLimitBytes: memory.BaseLimitBytes,
 		PeerAddress: fmt.Sprint(m.id), KafkaAddress: fmt.Sprint("kafka:", m.id), HTTPAddress: fmt.Sprint("http:", m.id),
 	}
 	m.node, err = node.Open(config, node.Environment{
@@ -98,6 +97,7 @@ func (m *machine) issueOperation(usage vfs.Usage) time.Duration {
 	if m.cluster.isUnlimited {
 		return m.cluster.clock.Now() + 100*time.Microsecond
 	}
+	m.issued.addOperation(usage)
 	return m.disk(m.cluster.clock.Now(), usage) + m.cluster.drawSchedulingDelay()
 }
 

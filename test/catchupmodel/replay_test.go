@@ -7,9 +7,18 @@ import (
 	"pacelog/internal/node"
 )
 
-// startReplay reads the groups that source leads from their start, repeatedly, with one fetch in flight.
-func (c *cluster) startReplay(source *machine) {
-	offsets, fetchCount := map[ids.Group]int64{}, 0
+// startReplay starts one consumer.
+func (c *cluster) startReplay(firstGroupIndex int) {
+	for _, m := range c.machines {
+		if m.node != nil {
+			c.replayFromNode(m, firstGroupIndex)
+		}
+	}
+}
+
+// replayFromNode reads the groups that source leads from their start, repeatedly, with one fetch in flight.
+func (c *cluster) replayFromNode(source *machine, fetchCount int) {
+	offsets := map[ids.Group]int64{}
 	var fetchNext func()
 	fetchNext = func() {
 		request := &node.ReadRequest{Consistency: node.Linearizable, MaxBytes: 16 * mebibyte}
@@ -26,11 +35,13 @@ func (c *cluster) startReplay(source *machine) {
 				for _, chunk := range part.Chunks {
 					byteCount += len(chunk)
 				}
-				if offsets[part.Group] = part.NextOffset; part.NextOffset >= part.Position.LogEnd {
-					offsets[part.Group] = 0
+				if offsets[part.Group] = part.NextOffset; part.Err != nil || part.NextOffset >= part.Position.LogEnd {
+					offsets[part.Group] = part.Position.LogStart
 				}
 			}
-			c.replayedBytes += byteCount
+			if c.clock.Now() > c.restartTime {
+				c.replayedBytes += byteCount
+			}
 			const decodeTime = time.Millisecond
 			c.runAt(source.egress.enqueueBytes(c.clock.Now(), byteCount, c.getLinkRate())+2*c.oneWayDelay+decodeTime, fetchNext)
 		}

@@ -7,14 +7,19 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-)
 
-const recordBytes = 1000
+	"pacelog/internal/ids"
+	"pacelog/internal/load"
+)
 
 var seed = flag.Uint("seed", 1, "of BenchmarkCatchUp, below 256")
 
 // scenario is the hardware of each machine, the live load and the backlog.
 type scenario struct {
+	nodeCount, replicaCount int
+	returningNodes          []ids.Node
+
+	queueCosts          load.Device // zero unless the disk has one queue
 	newDisk             func(*rand.Rand) device
 	linkBytesPerSecond  float64
 	oneWayDelay, jitter time.Duration
@@ -22,20 +27,32 @@ type scenario struct {
 	schedulingDelay time.Duration
 
 	groupCount, retainBytes int
-	liveBytesPerSecond      float64
-	batchRecordCount        int
-	keySpace                uint64 // 0 for distinct keys
-	randomBytes             int    // of each value; the rest is zeros
-	hasReplay               bool   // by one consumer, from the restart on
-	backlogBytes            int
-	absence                 time.Duration // under live load, after the preload
+	topicConfig             map[string]string // replaces retainBytes
+	// Key k belongs to group k modulo busyGroupCount. Both are groupCount by default.
+	keyCount, busyGroupCount      int
+	skew                          float64
+	recordBytes, tailCount        int
+	isIdempotent, hasRepeatedKeys bool
+	liveBytesPerSecond            float64
+	batchRecordCount              int
+	keySpace                      uint64 // 0 for distinct keys
+	randomBytes                   int    // of each value; the rest is zeros
+	replayCount                   int    // of consumers
+	backlogBytes                  int
+	absence                       time.Duration // under live load, after the preload
+	isWiped                       bool
+	// The returning nodes crash crashTime after their start, unless that is 0.
+	crashTime, crashDuration time.Duration
+	// The last node pauses for stallDuration in every 1.3 s, or has syncs of slowSyncTime.
+	stallDuration, slowSyncTime time.Duration
 }
 
 type option func(*scenario)
 
 func setQueueDisk(bytesPerSecond float64, syncTime time.Duration) option {
 	return func(s *scenario) {
-		s.newDisk = func(*rand.Rand) device { return newQueueDevice(bytesPerSecond, syncTime) }
+		s.queueCosts = load.Device{BytesPerSecond: bytesPerSecond, SyncTime: syncTime}
+		s.newDisk = func(*rand.Rand) device { return newQueueDevice(s.queueCosts) }
 	}
 }
 
@@ -65,7 +82,7 @@ func setCompacting(s *scenario) {
 }
 
 func setCompressible(s *scenario) {
-	s.randomBytes, s.backlogBytes, s.retainBytes = recordBytes/6, 600e6, 128*mebibyte
+	s.randomBytes, s.backlogBytes, s.retainBytes = s.recordBytes/6, 600e6, 128*mebibyte
 }
 
 func setPeakLoad(s *scenario) {
@@ -93,7 +110,7 @@ func newScenario(options ...option) scenario {
 	s := scenario{
 		linkBytesPerSecond: 1e9 / 8, oneWayDelay: 500 * time.Microsecond, groupCount: 100, retainBytes: 128 * mebibyte,
 		liveBytesPerSecond: 15e6, batchRecordCount: 4, backlogBytes: 500e6, absence: 3 * time.Second,
-		randomBytes: recordBytes,
+		randomBytes: 1000, recordBytes: 1000, nodeCount: 3, replicaCount: 3, returningNodes: []ids.Node{3}, skew: 0.8, tailCount: 1,
 	}
 	setThrottledDisk(100*mebibyte, 0)(&s)
 	for _, apply := range options {
@@ -123,14 +140,14 @@ func listRows() []row {
 		{"queue-quarter-load", newScenario(setQueueDisk(28*mebibyte, 2*time.Millisecond), setQuarterLoad)},
 		{"queue-quarter-load-busy-host", newScenario(setQueueDisk(28*mebibyte, 2*time.Millisecond), setQuarterLoad, setSchedulingDelay(2*time.Millisecond))},
 		{"queue-hot-group", newScenario(setQueue, setHotGroup)},
-		{"queue-replay-starved-host", newScenario(setQueue, setSchedulingDelay(10*time.Millisecond), func(s *scenario) { s.hasReplay, s.backlogBytes = true, 200e6 })},
+		{"queue-replay-starved-host", newScenario(setQueue, setSchedulingDelay(10*time.Millisecond), func(s *scenario) { s.replayCount, s.backlogBytes = 1, 200e6 })},
 		{"operation-limit", newScenario(setThrottledDisk(100*mebibyte, 1000))},
 		{"disk-pauses", newScenario(setDiskPauses(20*time.Millisecond, 300*time.Millisecond))},
 		{"long-disk-pauses", newScenario(setDiskPauses(80*time.Millisecond, time.Second))},
 		{"shared-disk", newScenario(setSlowProfile, setQueue, setDiskPauses(40*time.Millisecond, 50*time.Millisecond))},
 		{"slow-link", newScenario(func(s *scenario) { s.linkBytesPerSecond = 500e6 / 8 })},
 		{"jitter", newScenario(func(s *scenario) { s.oneWayDelay, s.jitter = 1500*time.Microsecond, 3*time.Millisecond })},
-		{"replay", newScenario(setCompressible, func(s *scenario) { s.hasReplay = true })},
+		{"replay", newScenario(setCompressible, func(s *scenario) { s.replayCount = 1 })},
 		{"ssd", newScenario(setSSD, func(s *scenario) { s.linkBytesPerSecond = 10e9 / 8 })},
 	}
 }
@@ -145,7 +162,7 @@ func BenchmarkCatchUp(b *testing.B) {
 			b.ReportMetric(measured.inStepTime.Seconds(), "in-step-s")
 			b.ReportMetric(1000*measured.worstP99.Seconds(), "worst-p99-ms")
 			b.ReportMetric(1000*measured.p999.Seconds(), "p99.9-ms")
-			if row.hasReplay {
+			if row.replayCount > 0 {
 				b.ReportMetric(measured.replayBytesPerSecond/1e6, "replay-MB/s")
 			}
 		})

@@ -10,34 +10,64 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-var isTracing = flag.Bool("trace", false, "print each node's disk work in MB/s and syncs/s")
+var isTracing = flag.Bool("trace", false, "print each node's utilization, and its disk work in MB/s and syncs/s")
 
-const tracePeriod = 2 * time.Second
+const tracePeriod = time.Second
 
-// traceDisks prints a line for each running node in each tracePeriod from now on.
-func (c *cluster) traceDisks() {
-	for _, m := range c.machines {
-		var previous iosched.Status
-		var printLine func()
-		printLine = func() {
-			c.clock.After(tracePeriod, printLine)
+// issuedWork is what a machine has given its disk.
+type issuedWork struct{ byteCount, requestCount, syncCount float64 }
+
+func (w *issuedWork) addOperation(usage vfs.Usage) {
+	byteCount := float64(usage.ReadBytes + usage.WrittenBytes)
+	w.byteCount, w.requestCount, w.syncCount = w.byteCount+byteCount, w.requestCount+min(byteCount, 1), w.syncCount+float64(usage.SyncCount)
+}
+
+// traceNodes prints the latency and a line for each running node in each tracePeriod from now on.
+func (c *cluster) traceNodes() {
+	previous := make([]iosched.Status, len(c.machines))
+	var printLines func()
+	printLines = func() {
+		c.clock.After(tracePeriod, printLines)
+		fmt.Printf("%.0f s: p50 %v, p99 %v\n", (c.clock.Now() - c.restartTime).Seconds(),
+			getQuantile(c.tracedLatencies, 0.5).Round(time.Millisecond), getQuantile(c.tracedLatencies, 0.99).Round(time.Millisecond))
+		c.tracedLatencies = nil
+		for index, m := range c.machines {
+			utilization := m.takeUtilization()
 			if m.node == nil {
-				previous = iosched.Status{}
-				return
+				previous[index] = iosched.Status{}
+				continue
 			}
 			m.node.GetReport(nil, func(report *node.Report) {
-				disk := report.Disk
-				line := fmt.Sprintf("node %d at %.0f s: %.0f MB/s, WAL takes %.1f ms, %d stalls;%s", m.id, c.clock.Now().Seconds(),
-					disk.WriteBytesPerSecond/1e6, disk.WALBaseline.Seconds()*1000, disk.StallCount, formatUsage("wal", disk.WALUsage, previous.WALUsage))
-				for class, usage := range disk.UsageByClass {
-					line += formatUsage(iosched.Class(class).String(), usage, previous.UsageByClass[class])
-				}
-				fmt.Println(line)
-				previous = disk
+				fmt.Printf("  %d: %s; %s\n", m.id, utilization, formatReport(report, previous[index]))
+				previous[index] = report.Disk
 			})
 		}
-		printLine()
 	}
+	printLines()
+}
+
+// takeUtilization formats the percentages of the last tracePeriod: the disk's bytes, requests and syncs, and the link out and in.
+func (m *machine) takeUtilization() string {
+	costs, work, linkBytes := m.cluster.queueCosts, m.issued, m.cluster.linkBytesPerSecond*tracePeriod.Seconds()
+	text := fmt.Sprintf("disk %d+%d+%d link %.0f/%.0f", 100*costs.GetTime(work.byteCount, 0, 0)/tracePeriod,
+		100*costs.GetTime(0, work.requestCount, 0)/tracePeriod, 100*costs.GetTime(0, 0, work.syncCount)/tracePeriod,
+		100*float64(m.egress.carriedBytes)/linkBytes, 100*float64(m.ingress.carriedBytes)/linkBytes)
+	m.issued, m.egress.carriedBytes, m.ingress.carriedBytes = issuedWork{}, 0, 0
+	return text
+}
+
+func formatReport(report *node.Report, previous iosched.Status) string {
+	disk, catchUp := report.Disk, report.CatchUp
+	line := fmt.Sprintf("model %.0f MB/s, shares %.2f %.2f;%s", disk.WriteBytesPerSecond/1e6, disk.LatencyShare, disk.Allowance,
+		formatUsage("wal", disk.WALUsage, previous.WALUsage))
+	for class, usage := range disk.UsageByClass {
+		line += formatUsage(iosched.Class(class).String(), usage, previous.UsageByClass[class])
+	}
+	if !report.IsReady || catchUp.GroupCount > 0 {
+		line += fmt.Sprintf("; of %d replicas %d count, %d in step; %d gaps of %.1f MB, window %d KB", report.ReplicaCount, report.QuorumCount,
+			report.InStepCount, catchUp.GroupCount, float64(catchUp.RemainingBytes)/1e6, catchUp.WindowBytes/1000)
+	}
+	return line
 }
 
 func formatUsage(name string, usage, previous vfs.Usage) string {

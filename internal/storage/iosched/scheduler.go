@@ -41,6 +41,9 @@ type Status struct {
 	WALSpacing time.Duration `json:"wal_spacing_ns"`
 	// StallCount counts the stalls of the WAL that lowered the rate of writes.
 	StallCount int64 `json:"stall_count"`
+	// LatencyShare and Allowance are the parts of the latency target and of the device's time that late commits have left.
+	LatencyShare float64 `json:"latency_share"`
+	Allowance    float64 `json:"allowance"`
 }
 
 // Scheduler belongs to the loop.
@@ -149,5 +152,6 @@ func (s *Scheduler) GetStatus() Status {
 	status := s.status
 	status.ReadBytesPerSecond, status.WriteBytesPerSecond = s.model.device.BytesPerSecond, s.GetDevice().BytesPerSecond
 	status.WALBaseline, status.WALSpacing, status.StallCount = s.wal.meanTime+s.wal.ambientDelay, s.getWALPeriod(), s.throttle.cutCount
+	status.LatencyShare, status.Allowance = s.latency.share, s.allowance.share
 	return status
 }
