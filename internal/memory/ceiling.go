@@ -32,6 +32,7 @@ func (c *ceiling) handleCollection(ctx context.Context) {
 	if ctx.Err() == nil {
 		liveBytes, limitBytes := measureLiveBytes()
 		adjustSoftLimit(liveBytes)
+		adjustGCPercent()
 		c.applyHeadroom(limitBytes/100*ceilingPercent-liveBytes, time.Now())
 		runtime.AddCleanup(new(*byte), c.handleCollection, ctx) // runs after the next collection
 	}

@@ -2,7 +2,6 @@ package server
 
 import (
 	"os"
-	"runtime/debug"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -11,15 +10,9 @@ import (
 	"pacelog/internal/memory"
 )
 
-const (
-	// gcPercent lets the heap grow to five times its live size, and the soft limit caps that growth. Go's
-	// default of 100 would spend CPU on collections while half of the budget stays unused; see
-	// journal/garbage-collector.md.
-	gcPercent = 400
-	// runtimeLimitPercent leaves room for what the runtime does not count, such as the program's code, and for
-	// the large buffers that clients make it allocate during a collection; see journal/client-memory.md.
-	runtimeLimitPercent = 75
-)
+// runtimeLimitPercent leaves room for what the runtime does not count, such as the program's code, and for
+// the large buffers that clients make it allocate during a collection; see journal/client-memory.md.
+const runtimeLimitPercent = 75
 
 // configureRuntime fits decompression and the garbage collector to the memory budget. GOGC and GOMEMLIMIT take precedence.
 func configureRuntime(memoryLimitBytes int64) {
@@ -28,7 +21,7 @@ func configureRuntime(memoryLimitBytes int64) {
 		memory.SetSoftLimit(memoryLimitBytes/100*runtimeLimitPercent, memoryLimitBytes)
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		memory.AdaptGCPercent()
 	}
 }
 
