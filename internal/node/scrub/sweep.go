@@ -19,7 +19,7 @@ import (
 const (
 	scrubFileName = "scrub"
 	// The scrubber reads all stores in scrubPeriod, or sooner at minScrubRate bytes per second. It pauses for
-	// backfill during at most maxDailyScrubPause, so a sweep takes less than a week.
+	// backfill and overload during at most maxDailyScrubPause, so a sweep takes less than a week.
 	scrubPeriod        = 6 * 24 * time.Hour
 	minScrubRate       = 1 << 20
 	maxDailyScrubPause = 2 * time.Hour
@@ -43,7 +43,7 @@ type scrubCursor struct {
 	EndOffset int64 `json:"end_offset"`
 }
 
-// scrubPause limits the time for which backfill stops the scrubber: a gap without a source never ends.
+// scrubPause limits the time for which other work stops the scrubber: a gap without a source never ends.
 type scrubPause struct{ lastTime, usedToday time.Duration }
 
 func (p *scrubPause) updatePause(now time.Duration, isRequested bool) bool {
@@ -70,7 +70,8 @@ func (s *Scrubber) GetScrubPath() string {
 
 // advanceSweep starts the next step, if one is due.
 func (s *Scrubber) advanceSweep() {
-	if s.isBusy || s.IsStopped() || s.pause.updatePause(s.Now(), s.CatchUp.IsReceiving() || s.CatchUp.IsSending()) {
+	isDiskNeeded := s.CatchUp.IsReceiving() || s.CatchUp.IsSending() || s.Load.IsSaturated()
+	if s.isBusy || s.IsStopped() || s.pause.updatePause(s.Now(), isDiskNeeded) {
 		return
 	}
 	if !s.isLoaded {
