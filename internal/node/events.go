@@ -132,8 +132,8 @@ func (n events) HandleGapsFilled(g *group.Group) { n.reads.WakeReaders(g) }
 
 // FinishStop completes Stop once no file is in use.
 func (n events) FinishStop() {
-	if n.onStopped == nil || n.wal.IsWriting() || n.stores.GetOpenStoreCount() > 0 || n.directory.IsUpdatingIdentity() ||
-		n.costs.IsActive() {
+	if n.onStopped == nil || n.wal.IsWriting() || n.wal.IsExtending() || n.stores.GetOpenStoreCount() > 0 ||
+		n.directory.IsUpdatingIdentity() || n.costs.IsActive() {
 		return
 	}
 	done := n.onStopped

@@ -3,6 +3,7 @@ package walwriter
 import (
 	"time"
 
+	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/vfs"
 )
 
@@ -23,6 +24,7 @@ type Scheduler interface {
 	GetWALDelay() time.Duration
 	ObserveWALDone(usage vfs.Usage)
 	ObserveWALStart()
+	StartForegroundJob(job iosched.Job)
 }
 
 // Events is implemented by the node, which passes each event to the components that act on it.

@@ -36,6 +36,7 @@ type Writer struct {
 	compressor         compressor
 	omitted            omittedBytes
 	retention          retention
+	extension          extension
 	writeStart         time.Duration
 	groupWriteStart    time.Duration // of the last write with a replica's record
 	writeError         error         // of the last attempt

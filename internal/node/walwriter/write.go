@@ -1,7 +1,6 @@
 package walwriter
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -66,32 +65,33 @@ func (w *Writer) StartWrite() (retryDelay time.Duration) {
 }
 
 func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
+	if w.extendLog(len(w.writing)); !w.log.CanAppend(len(w.writing)) {
+		w.extension.resumeWrite = func() { w.attemptWrite(releaseBefore, shouldCompress) }
+		return
+	}
 	var usage vfs.Usage
 	var duration time.Duration
 	var freeBytes int64
 	layout := writeLayout{partOffsets: w.writingPartOffsets}
-	var err, retentionErr error
+	var err error
 	log, payload, shouldRetain := w.log, w.writing, w.IsRetaining()
 	w.Scheduler.ObserveWALStart()
 	w.Loop.Go(func() {
 		if shouldRetain {
 			payload, layout.moves = w.retention.sortRecords(payload)
-			usage, retentionErr = log.RetainFiles(len(payload))
 		}
 		if shouldCompress {
 			payload = w.compressor.compressPayload(payload)
 		}
 		start := w.Loop.Now()
-		var appendUsage vfs.Usage
-		appendUsage, err = log.Append(payload, releaseBefore)
-		usage.Add(appendUsage)
+		usage, err = log.Append(payload, releaseBefore)
 		duration, freeBytes = w.Loop.Now()-start, log.GetFreeBytes()
 	}, func() {
 		w.Scheduler.ObserveWALDone(usage)
 		if err != nil && w.writeError == nil {
 			w.Logger.Error("WAL write failed; retrying", "error", err)
 		}
-		w.writeError, w.freeBytes, w.retention.err = err, freeBytes, cmp.Or(retentionErr, w.retention.err)
+		w.writeError, w.freeBytes = err, freeBytes
 		switch {
 		case w.IsStopped():
 			w.isWriting = false
@@ -153,8 +153,11 @@ func (w *Writer) StartWriter(log *wal.Log, decoder *Decoder, nodePin Pin) {
 	w.retention.observeLog(log)
 }
 
-// CloseLog blocks. No write may be in progress.
-func (w *Writer) CloseLog() error { return w.log.Close() }
+// CloseLog blocks. No write or extension may be in progress.
+func (w *Writer) CloseLog() error {
+	w.finishExtension()
+	return w.log.Close()
+}
 
 // RequestWrite starts a write after this batch of tasks, even if only lazy records are open.
 func (w *Writer) RequestWrite() { w.isNeeded = true }

@@ -32,6 +32,14 @@ func (l *referencedLog) AppendExtents(extents []wal.Extent, location wal.Locatio
 	return l.files.AppendExtents(extents, int64(location.End-length), int64(length))
 }
 
+func retainFiles(log *wal.Log, payloadBytes int) (usage vfs.Usage, err error) {
+	if planned := log.PlanRetention(payloadBytes); planned != nil {
+		usage, err = planned.CreateFiles()
+		log.FinishExtension()
+	}
+	return usage, err
+}
+
 func newReferencedLog(t *testing.T, batchCount int) *referencedLog {
 	l := &referencedLog{fs: memfs.New(1)}
 	l.AppendRandom(rand.New(rand.NewPCG(1, 1)), batchCount, segmenttest.Shape{MaxRecordCount: 12, ValueBytes: 500, IsCompressible: true})
@@ -39,7 +47,7 @@ func newReferencedLog(t *testing.T, batchCount int) *referencedLog {
 	log, err := wal.Open(l.fs, "/wal", nil)
 	require.NoError(t, err)
 	for index, entry := range l.Batches {
-		_, err = log.RetainFiles(len(entry.Data))
+		_, err = retainFiles(log, len(entry.Data))
 		require.NoError(t, err)
 		_, err = log.Append(entry.Data, 0)
 		require.NoError(t, err)

@@ -97,7 +97,7 @@ func (r *designRun) commitBatches(batchCounts []int) {
 		}
 	}
 	if r.usesReferences {
-		r.addUsage(r.log.RetainFiles(len(payload)))
+		r.addUsage(retainFiles(r.log, len(payload)))
 	}
 	r.addUsage(r.log.Append(payload, max(r.log.GetLastSequence(), syncInterval)-syncInterval))
 	r.files = r.log.GetRetainedFiles()

@@ -41,7 +41,8 @@ type Log struct {
 	livePositions []int64
 	encoder       recordEncoder
 	buffer        []byte
-	releasedFiles []int // see TakeReleasedFiles
+	releasedFiles []int      // see TakeReleasedFiles
+	extension     *Extension // from its plan until FinishExtension
 }
 
 // Create makes an empty log in directory, durably, replacing any log there. It may be repeated after a crash.
@@ -85,6 +86,9 @@ func (l *Log) Append(payload []byte, releaseBefore uint64) (vfs.Usage, error) {
 	if len(payload) > MaxPayloadBytes {
 		return usage, fmt.Errorf("%w: %d bytes, limit %d", ErrPayloadTooLarge, len(payload), MaxPayloadBytes)
 	}
+	if !l.CanAppend(len(payload)) {
+		return usage, errExtensionPending
+	}
 	sequence := l.last.sequence + 1
 	header := recordHeader{
 		sequence:      sequence,
@@ -121,5 +125,5 @@ func (l *Log) writeRecord(header recordHeader, payload []byte, usage *vfs.Usage)
 	})
 }
 
-// Close releases the files.
+// Close releases the files. No extension may be unfinished.
 func (l *Log) Close() error { return l.ring.closeFiles() }

@@ -1,49 +1,8 @@
 package wal
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"slices"
-
-	"pacelog/internal/storage/vfs"
 )
-
-// retainAheadCount files share the syncs of one change to the manifest.
-const retainAheadCount = 4
-
-// RetainFiles takes out of the ring, for good, every file with an unreleased record or with a part of the next payload
-// of payloadBytes. New files replace them, so the log needs no free space to continue once the calls end. After an
-// error, Append still works.
-func (l *Log) RetainFiles(payloadBytes int) (usage vfs.Usage, err error) {
-	r := &l.ring
-	endGeneration := (l.end+recordHeader{payloadBytes: payloadBytes}.getStoredBytes()-1)/r.fileBytes + 1
-	if endGeneration <= r.firstGeneration || r.isManifestStale {
-		return usage, nil
-	}
-	previous := r.mapping
-	r.rotateTo(l.last.releasePosition / r.fileBytes)
-	added := make([]int, endGeneration+retainAheadCount-1-r.firstGeneration)
-	for index := range added {
-		added[index] = r.getNextFileNumber() + index
-	}
-	if err = r.createFiles(added, &usage); err == nil {
-		all := slices.Concat(r.order, added)
-		r.retained, r.order = slices.Concat(r.retained, all[:len(added)]), all[len(added):]
-		r.firstGeneration += int64(len(added))
-		if err = r.writeManifest(&usage); err == nil || r.mayManifestBeCurrent() {
-			return usage, err
-		}
-	}
-	r.mapping, r.isManifestStale = previous, false
-	return usage, errors.Join(err, r.removeFiles(added))
-}
-
-// mayManifestBeCurrent reports whether a failed writeManifest may have replaced the file.
-func (r *ring) mayManifestBeCurrent() bool {
-	content, err := vfs.ReadSmallFile(r.fs, r.getManifestPath())
-	return err != nil || bytes.Equal(content, r.encodeManifest())
-}
 
 // detachReleasedFiles closes the retained files that recovery no longer needs. The stored manifest may keep naming them.
 func (l *Log) detachReleasedFiles() {

@@ -15,6 +15,8 @@ import (
 type retainingHarness struct {
 	*harness
 	isRetaining bool
+	pending     *Extension // planned, and not yet finished
+	isCreated   bool
 	references  []payloadReference
 }
 
@@ -23,15 +25,37 @@ type payloadReference struct {
 	payload []byte
 }
 
+// advanceExtension puts a random number of appends between the steps of an extension. It reports whether the files for the
+// next payload must now be retained.
+func (h *retainingHarness) advanceExtension(payloadBytes int) (isRetained bool) {
+	isNew := h.pending == nil
+	if isNew && h.isRetaining {
+		h.pending, h.isCreated = h.log.PlanRetention(payloadBytes), false
+	} else if isNew {
+		h.pending, h.isCreated = h.log.PlanGrowth(int64(payloadBytes)), false
+	}
+	isRetained = isNew && h.isRetaining && !h.log.ring.isManifestStale
+	if h.pending == nil {
+		return isRetained
+	}
+	isDue := func() bool { return !h.log.CanAppend(payloadBytes) || h.random.IntN(2) == 0 }
+	if !h.isCreated && isDue() {
+		_, err := h.pending.CreateFiles()
+		h.isCreated, isRetained = true, isRetained && err == nil
+	}
+	if !h.isCreated || !isDue() {
+		return false
+	}
+	h.log.FinishExtension()
+	h.pending = nil
+	return isRetained
+}
+
 func (h *retainingHarness) tryRetainedAppend(call *appendCall) bool {
 	if h.random.IntN(10) == 0 {
 		h.isRetaining = !h.isRetaining
 	}
-	isRetained := false
-	if h.isRetaining {
-		_, err := h.log.RetainFiles(len(call.payload))
-		isRetained = err == nil && !h.log.ring.isManifestStale
-	}
+	isRetained := h.advanceExtension(len(call.payload))
 	if !h.tryAppend(call) {
 		return false
 	}
@@ -84,6 +108,7 @@ func TestRetainedPayloadsSurviveErrorsAndCrashes(t *testing.T) {
 			} else {
 				h.fs.PowerCycle()
 			}
+			h.pending = nil
 			h.reopen(call)
 			h.checkReferences()
 		}
@@ -92,10 +117,17 @@ func TestRetainedPayloadsSurviveErrorsAndCrashes(t *testing.T) {
 	require.Greater(t, referenceCount, 500)
 }
 
+func retainFiles(log *Log) (err error) {
+	if planned := log.PlanRetention(1); planned != nil {
+		_, err = planned.CreateFiles()
+		log.FinishExtension()
+	}
+	return err
+}
+
 func appendRetainedPages(t *testing.T, log *Log, pageCount int) {
 	for range pageCount {
-		_, err := log.RetainFiles(1)
-		require.NoError(t, err)
+		require.NoError(t, retainFiles(log))
 		appendPayload(t, log, []byte{1}, log.GetLastSequence())
 	}
 }
@@ -111,7 +143,7 @@ func TestRetainingLogContinuesOnAFullDisk(t *testing.T) {
 		fs.SetCapacity(usedBytes + freePageCount*pageBytes)
 		var err error
 		for range 100 {
-			_, err = log.RetainFiles(1)
+			err = retainFiles(log)
 			appendPayload(t, log, []byte{1}, log.GetLastSequence())
 		}
 		require.ErrorIs(t, err, syscall.ENOSPC)
@@ -143,4 +175,26 @@ func TestMissingUnreleasedRetainedFileIsDamage(t *testing.T) {
 		require.NoError(t, damaged.Remove(GetFilePath(testDirectory, number)))
 		require.ErrorIs(t, readLog(damaged, testDirectory, ignorePayload), vfs.ErrDamaged, "file %d", number)
 	}
+}
+
+func TestAppendsDuringAnExtensionDoNotWrapAround(t *testing.T) {
+	fs, log := newFilledLog(t)
+	appendPayload(t, log, []byte{1}, log.GetLastSequence())
+	freePageCount := log.GetFreeBytes() / pageBytes
+	planned := log.PlanRetention(1)
+	_, err := planned.CreateFiles()
+	require.NoError(t, err)
+	for range freePageCount {
+		appendPayload(t, log, []byte{1}, log.GetLastSequence())
+	}
+	require.Positive(t, log.GetFreeBytes(), "the old mapping has released files")
+	_, err = log.Append([]byte{1}, log.GetLastSequence())
+	require.ErrorIs(t, err, errExtensionPending)
+
+	log.FinishExtension()
+	appendPayload(t, log, []byte{1}, log.GetLastSequence())
+	fs.PowerCycle()
+	var result replayed
+	require.NoError(t, readLog(fs, testDirectory, result.add))
+	require.Equal(t, []uint64{log.GetLastSequence() - 1, log.GetLastSequence()}, result.sequences)
 }
