@@ -23,8 +23,13 @@ func openUncached(path string, flags int, syncWrites bool) (File, error) {
 
 func (f linuxFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
 
+// Allocate starts at the end of the file, because the kernel visits every extent or page of the range.
 func (f linuxFile) Allocate(size int64) error {
-	return f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
+	start, err := f.GetSize()
+	if err != nil || start >= size {
+		return err
+	}
+	return f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, start, size-start) })
 }
 
 // getBlockBytes returns the unit of the block counts. Bsize is the preferred transfer size, which can be larger.
