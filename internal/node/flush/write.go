@@ -207,7 +207,7 @@ func (q *Flusher) encodeWrite(g *group.Group) {
 			blocks = q.Limits.Segments.EncodeReferences(batches, &locator)
 		} else {
 			memory.WaitForCollector(added.rawBytes / len(batches)) // a large batch outgrows the pooled buffers
-			blocks = q.Limits.Segments.EncodeBlocks(batches, !q.Config.Experiments.DisableCompression)
+			blocks = q.Limits.Segments.PrepareBlocks(batches, !q.Config.Experiments.DisableCompression)
 		}
 	}, func() {
 		added.blocks, added.isEncoded = blocks, true
@@ -220,7 +220,7 @@ func (q *Flusher) encodeWrite(g *group.Group) {
 
 func (p *segmentWrite) countEncodedBytes() (size int64) {
 	for _, block := range p.blocks {
-		size += int64(len(block.Encoded))
+		size += int64(block.GetEncodedBytes())
 	}
 	return size
 }
@@ -249,10 +249,10 @@ func (q *Flusher) startNextWrite(g *group.Group) {
 	// On a slow disk, a whole segmentWrite would delay the WAL for too long.
 	first, count, size := f.writes[0], 0, 0
 	for _, block := range first.blocks {
-		if count > 0 && int64(size+len(block.Encoded)) > windowBytes {
+		if count > 0 && int64(size+block.GetEncodedBytes()) > windowBytes {
 			break
 		}
-		count, size = count+1, size+len(block.Encoded)
+		count, size = count+1, size+block.GetEncodedBytes()
 	}
 	blocks, isSkippable, isSkipped := first.blocks[:count], first.isWorthDeferring(), false
 	job := q.Stores.NewStoreJob(g, iosched.Flush, size, func(store *segment.Store) (vfs.Usage, error) {

@@ -56,9 +56,10 @@ type Block struct {
 
 	maxTimestamp              int64
 	digestBefore, digestAfter uint64
-	references                WALFiles // set by EncodeReferences only
-	decoded                   []byte   // nil, or the batches
-	minOffset                 int64    // a read returns no record below it; see setMinOffset
+	references                WALFiles      // set by EncodeReferences only
+	decoded                   []byte        // nil, or the batches
+	sources                   []batch.Batch // nil, or the payload of a block without Encoded; see PrepareBlocks
+	minOffset                 int64         // a read returns no record below it; see setMinOffset
 }
 
 // DecodeBlocks splits concatenated Block.Encoded values and verifies their checksums, without
@@ -120,7 +121,12 @@ func hasValidChecksum(data []byte) bool {
 	return crc32.Checksum(data[:end], castagnoliTable) == binary.LittleEndian.Uint32(data[end:])
 }
 
-func (b *Block) getCodec() byte { return b.Encoded[1] }
+func (b *Block) getCodec() byte {
+	if b.sources != nil {
+		return codecRaw
+	}
+	return b.Encoded[1]
+}
 
 func (b *Block) getPayload() []byte {
 	return b.Encoded[blockHeaderBytes : len(b.Encoded)-checksumBytes]

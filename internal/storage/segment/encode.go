@@ -38,6 +38,16 @@ func (o Options) fitsBlock(rawBytes, storedBytes int) bool {
 
 // EncodeBlocks packs batches, given in offset order, starting a new block at each discontinuity.
 func (o Options) EncodeBlocks(batches []Batch, compress bool) []Block {
+	blocks := o.PrepareBlocks(batches, compress)
+	for index := range blocks {
+		blocks[index].ensureEncoded()
+	}
+	return blocks
+}
+
+// PrepareBlocks is EncodeBlocks for blocks that are only passed to Store.Write. An uncompressed one may have no Encoded.
+// It then refers to its batches, which the write copies straight into its buffer.
+func (o Options) PrepareBlocks(batches []Batch, compress bool) []Block {
 	o = o.applyDefaults()
 	codec := byte(codecRaw)
 	if compress {
@@ -78,21 +88,6 @@ func (o Options) appendBlocks(blocks []Block, batches []Batch, bestCodec byte) [
 	for len(parts) > 0 {
 		block, partCount := o.encodeParts(parts, raw, bestCodec)
 		blocks, parts, raw = append(blocks, block), parts[partCount:], raw[block.RawBytes:]
-	}
-	return blocks
-}
-
-// appendRawBlocks appends a block for each of parts, into which it copies batches directly.
-func appendRawBlocks(blocks, parts []Block, batches []Batch) []Block {
-	for _, block := range parts {
-		block.maxTimestamp = noTimestamp
-		encoded := newEncoded(block.RawBytes)
-		for ; len(encoded) < blockHeaderBytes+block.RawBytes; batches = batches[1:] {
-			encoded = append(encoded, batches[0].Data...)
-			block.maxTimestamp = max(block.maxTimestamp, batches[0].Data.GetMaxTimestamp())
-		}
-		block.finishEncoded(encoded, codecRaw)
-		blocks = append(blocks, block)
 	}
 	return blocks
 }
@@ -196,7 +191,7 @@ func (b Block) attachPayload(raw, payload []byte, codec byte) Block {
 
 // encodePayload sets Encoded from the other fields.
 func (b *Block) encodePayload(payload []byte, codec byte) {
-	b.finishEncoded(append(newEncoded(len(payload)), payload...), codec)
+	b.Encoded = b.sealEncoded(append(newEncoded(len(payload)), payload...), 0, codec)
 }
 
 // newEncoded returns room for a block's header, with the capacity for its payload and checksum.
@@ -204,13 +199,14 @@ func newEncoded(payloadBytes int) []byte {
 	return buffers.NewUninitialized(blockHeaderBytes + payloadBytes + checksumBytes)[:blockHeaderBytes]
 }
 
-// finishEncoded sets Encoded from the other fields and from encoded, which is a result of newEncoded with the payload.
-func (b *Block) finishEncoded(encoded []byte, codec byte) {
+// sealEncoded fills the header at buffer[start:], which the payload follows, and appends the checksum.
+func (b *Block) sealEncoded(buffer []byte, start int, codec byte) []byte {
+	encoded := buffer[start:]
 	header := append(encoded[:0], blockVersion, codec)
 	header = binary.LittleEndian.AppendUint32(header, uint32(len(encoded)-blockHeaderBytes))
 	header = binary.LittleEndian.AppendUint32(header, uint32(b.RawBytes))
 	for _, field := range [...]int64{b.Start, b.End, b.CompactionPoint, b.maxTimestamp, b.AppendTime, int64(b.digestBefore), int64(b.digestAfter)} {
 		header = binary.LittleEndian.AppendUint64(header, uint64(field))
 	}
-	b.Encoded = binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, castagnoliTable))
+	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(encoded, castagnoliTable))
 }

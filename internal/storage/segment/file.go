@@ -141,7 +141,7 @@ func (f dataFile) findInvalidPending(h *header) ([]Range, error) {
 func (f dataFile) appendBlocks(current *layout, blocks []Block, options Options) (*layout, []Block, error) {
 	next, start, count := current.clone(), vfs.AlignUp(current.endPosition), 0
 	for position := start; count < len(blocks) && next.isContinuedBy(&blocks[count]) && !next.isFull(options); count++ {
-		if count > 0 && position-start+int64(len(blocks[count].Encoded)) > pooledBufferBytes-dataPosition {
+		if count > 0 && position-start+int64(blocks[count].GetEncodedBytes()) > pooledBufferBytes-dataPosition {
 			break // a larger buffer would be allocated and cleared
 		}
 		next.addBlock(&blocks[count], position, options)
@@ -160,7 +160,7 @@ func (f dataFile) appendBlocks(current *layout, blocks []Block, options Options)
 		(&header{layout: current}).encode(data[:vfs.Alignment])
 	}
 	for index := range count {
-		data = append(data, blocks[index].Encoded...)
+		data = blocks[index].appendEncoded(data)
 	}
 	clear(data[len(data):size])
 	// The write does not depend on either call, and may still fit on a disk that is too full for the allocation.

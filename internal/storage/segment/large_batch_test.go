@@ -61,6 +61,9 @@ func TestOnlyBatchesThatLookRandomSkipTheColumns(t *testing.T) {
 		{batchCount: 10, recordCount: 50, expectedCodec: codecRaw},
 		{batchCount: 2, recordCount: 250, expectedCodec: codecRaw},
 		{batchCount: 500, recordCount: 1, expectedCodec: codecColumnar}, // their headers take 6%
+		{batchCount: 2, recordCount: 250, textBytes: 56, expectedCodec: codecRaw},
+		{batchCount: 50, recordCount: 10, textBytes: 200, expectedCodec: codecColumnar},
+		{batchCount: 2, recordCount: 250, textBytes: 200, expectedCodec: codecColumnar},
 		{batchCount: 2, recordCount: 250, textBytes: 500, expectedCodec: codecColumnar},
 	} {
 		batches, raw := buildLargeBatches(test.batchCount, test.recordCount, test.textBytes)

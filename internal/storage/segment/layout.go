@@ -133,12 +133,12 @@ func (l *layout) addBlock(block *Block, position int64, options Options) {
 	if l.needsNewSpan(options) {
 		l.spans = append(l.spans, span{maxTimestamp: noTimestamp})
 	}
-	l.End, l.endPosition, l.digestAfter = block.End, position+int64(len(block.Encoded)), int64(block.digestAfter)
+	l.End, l.endPosition, l.digestAfter = block.End, position+int64(block.GetEncodedBytes()), int64(block.digestAfter)
 	l.references = WALFiles{block.references.LogID, l.references.extend(block.references.Range)}
 	if l.hasReferences() {
 		l.blockBytes += int64(blockHeaderBytes + block.RawBytes + checksumBytes) // as it is sent
 	} else {
-		l.blockBytes += int64(len(block.Encoded))
+		l.blockBytes += int64(block.GetEncodedBytes())
 	}
 	l.rawBytes += int64(block.RawBytes)
 	l.maxTimestamp = max(l.maxTimestamp, block.maxTimestamp)

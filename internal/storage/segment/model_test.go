@@ -119,7 +119,7 @@ func (m *storeModel) write() {
 	}
 	first := max(0, *cursor-m.random.IntN(3)*m.random.IntN(3))
 	*cursor = min(len(m.log.Batches), *cursor+1+m.random.IntN(20))
-	_, err := m.store.Write(m.options.EncodeBlocks(m.log.Batches[first:*cursor], true))
+	_, err := m.store.Write(m.options.PrepareBlocks(m.log.Batches[first:*cursor], *cursor%4 != 0))
 	if m.check(err) {
 		m.requireHeld([]segment.Range{{Start: m.log.GetBoundary(first), End: m.log.GetBoundary(*cursor)}}, m.store.GetCoverage().Written)
 	}

@@ -33,6 +33,7 @@ func (s *Store) trimHeldRanges(blocks []Block, usage *vfs.Usage) ([]Block, error
 	for _, block := range blocks {
 		for _, part := range block.Subtract(held) {
 			if part != block.Range {
+				block.ensureEncoded()
 				if err := s.resolveBlock(&block, usage); err != nil {
 					return nil, err
 				}
