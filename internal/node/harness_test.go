@@ -20,6 +20,7 @@ import (
 	"pacelog/internal/storage/vfs/memfs"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
+	"pacelog/internal/wire"
 )
 
 const testGroup = ids.MetadataGroup + 1
@@ -85,6 +86,10 @@ func (m *testMember) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
 
 func (m *testMember) CheckPeerVersions([]string) error    { return nil }
 func (m *testMember) GetSeedNode(address string) ids.Node { return ids.Node(address[0] - '0') }
+
+func (m *testMember) SendShared(peer ids.Node, lane transport.Lane, header []byte, body *wire.Writer) bool {
+	return m.Send(peer, lane, body.AppendParts([][]byte{header})...)
+}
 
 func (m *testMember) Send(to ids.Node, lane transport.Lane, parts ...[]byte) bool {
 	index := slices.IndexFunc(m.cluster.members, func(peer *testMember) bool { return peer.id == to && m.canReach(peer) })

@@ -97,7 +97,7 @@ func (e *Entry) encode(w *wire.Writer, includesDictionary bool) {
 		w.Buffer[kindIndex] |= byte(hasDictionary)
 		w.PutBytes(e.compressed.dictionary.GetContent())
 	}
-	w.PutBytes(e.getStoredData())
+	w.PutImmutableBytes(e.getStoredData())
 }
 
 // decodeEntries appends the entries that follow previousIndex to entries. Their data aliases r's buffer. That of a

@@ -9,6 +9,7 @@ import (
 	"io"
 
 	"pacelog/internal/buffers"
+	"pacelog/internal/wire"
 )
 
 // A frame is a header of three little-endian 32-bit words and a payload. The words are the kind in
@@ -35,16 +36,30 @@ var (
 )
 
 func appendFrame(buffer []byte, kind frameKind, parts ...[]byte) []byte {
-	start := len(buffer)
-	buffer = append(buffer, make([]byte, frameHeaderBytes)...)
+	w := wire.Writer{Buffer: buffer}
+	putFrame(&w, kind, parts, nil)
+	return w.Buffer
+}
+
+// putFrame writes a frame whose payload is parts and then body, which may be nil.
+func putFrame(w *wire.Writer, kind frameKind, parts [][]byte, body *wire.Writer) {
+	start := len(w.Buffer)
+	w.Buffer = append(w.Buffer, make([]byte, frameHeaderBytes)...)
 	for _, part := range parts {
-		buffer = append(buffer, part...)
+		w.Buffer = append(w.Buffer, part...)
 	}
-	header, payload := buffer[start:], buffer[start+frameHeaderBytes:]
-	binary.LittleEndian.PutUint32(header, uint32(kind)<<frameKindShift|uint32(len(payload)))
-	binary.LittleEndian.PutUint32(header[4:], crc32.Checksum(payload, castagnoliTable))
+	payloadBytes, checksum := len(w.Buffer)-start-frameHeaderBytes, crc32.Checksum(w.Buffer[start+frameHeaderBytes:], castagnoliTable)
+	if body != nil {
+		var storage [8][]byte
+		for _, part := range body.AppendParts(storage[:0]) {
+			payloadBytes, checksum = payloadBytes+len(part), crc32.Update(checksum, castagnoliTable, part)
+		}
+		w.PutRange(body, wire.Mark{}, body.GetMark())
+	}
+	header := w.Buffer[start:]
+	binary.LittleEndian.PutUint32(header, uint32(kind)<<frameKindShift|uint32(payloadBytes))
+	binary.LittleEndian.PutUint32(header[4:], checksum)
 	binary.LittleEndian.PutUint32(header[8:], crc32.Checksum(header[:8], castagnoliTable))
-	return buffer
 }
 
 func decodePayloadLength(header []byte) int {

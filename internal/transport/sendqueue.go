@@ -6,11 +6,12 @@ import (
 	"sync"
 
 	"pacelog/internal/loop"
+	"pacelog/internal/wire"
 )
 
 const (
-	// maxInlineWriteBytes bounds the time that the loop spends in one write.
-	maxInlineWriteBytes = 64 << 10
+	// maxInlineWriteBytes bounds the time that the loop spends in one write. A frame within it has no shared value.
+	maxInlineWriteBytes = wire.MinSharedBytes
 	// maxIdleBufferBytes is the capacity that a queue keeps when it does not need more.
 	maxIdleBufferBytes = 16 << 10
 )
@@ -32,35 +33,40 @@ type sendQueue struct {
 	limitBytes int
 	wakeWriter chan struct{}
 
-	mutex          sync.Mutex
-	pending, spare []byte
-	writingBytes   int // held by the writer goroutine
-	peakBytes      int // the longest that pending has been since the last trim
-	conn           net.Conn
-	socket         *loop.Socket // as in connection
+	mutex     sync.Mutex
+	pending   wire.Writer
+	writing   wire.Writer // empty, or held by the writer goroutine
+	peakBytes int         // the longest that pending.Buffer has been since the last trim
+	conn      net.Conn
+	socket    *loop.Socket // as in connection
 }
 
 func newSendQueue(lane Lane) *sendQueue {
 	return &sendQueue{limitBytes: queueLimitBytes[lane], wakeWriter: make(chan struct{}, 1)}
 }
 
-// push returns false if the queue is full. The frame that crosses the limit is accepted, whatever its size.
 func (q *sendQueue) push(kind frameKind, parts ...[]byte) bool {
+	return q.pushFrame(kind, nil, parts...)
+}
+
+// pushFrame queues parts and then body, which may be nil. It returns false if the queue is full. The frame that crosses
+// the limit is accepted, whatever its size.
+func (q *sendQueue) pushFrame(kind frameKind, body *wire.Writer, parts ...[]byte) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	backlogBytes := len(q.pending) + q.writingBytes
+	backlogBytes := q.pending.GetSize() + q.writing.GetSize()
 	if backlogBytes >= q.limitBytes && kind == dataFrame {
 		return false
 	}
-	q.pending = appendFrame(q.pending, kind, parts...)
-	q.peakBytes = max(q.peakBytes, len(q.pending))
+	putFrame(&q.pending, kind, parts, body)
+	q.peakBytes = max(q.peakBytes, len(q.pending.Buffer))
 	if backlogBytes > 0 {
 		return true
 	}
-	isSmall := len(q.pending) <= maxInlineWriteBytes
+	isSmall := q.pending.GetSize() <= maxInlineWriteBytes
 	if q.socket != nil && isSmall && !q.socket.HasBacklog() && !q.socket.IsLoopPipelined() {
-		if _, err := q.conn.Write(q.pending); err == nil { // The writer goroutine meets any error again.
-			q.pending = q.pending[:0]
+		if _, err := q.conn.Write(q.pending.Buffer); err == nil { // The writer goroutine meets any error again.
+			q.pending.Reset()
 			return true
 		}
 	}
@@ -76,13 +82,15 @@ func (q *sendQueue) runWriter(ctx context.Context, conn net.Conn, socket *loop.S
 	q.mutex.Lock()
 	q.conn, q.socket = conn, socket
 	q.mutex.Unlock()
+	var parts [][]byte
 	for {
-		for buffer := q.swapBuffer(nil); len(buffer) > 0; buffer = q.swapBuffer(buffer) {
+		for parts = q.takePending(parts); len(parts) > 0; parts = q.takePending(parts) {
 			var err error
 			if socket != nil {
-				err = socket.WriteAll(conn, buffer)
+				err = socket.WriteAll(conn, parts...)
 			} else {
-				_, err = conn.Write(buffer)
+				buffers := net.Buffers(parts)
+				_, err = buffers.WriteTo(conn)
 			}
 			if err != nil {
 				return
@@ -96,19 +104,17 @@ func (q *sendQueue) runWriter(ctx context.Context, conn net.Conn, socket *loop.S
 	}
 }
 
-// swapBuffer takes back the buffer that was written, if any, and returns the pending frames.
-func (q *sendQueue) swapBuffer(written []byte) []byte {
+// takePending takes back the parts that were written, if any, and returns those of the pending frames.
+func (q *sendQueue) takePending(written [][]byte) [][]byte {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if written != nil {
-		q.spare = written[:0]
+	clear(written)
+	q.writing.Reset()
+	if q.pending.GetSize() == 0 {
+		return written[:0]
 	}
-	if q.writingBytes = len(q.pending); q.writingBytes == 0 {
-		return nil
-	}
-	buffer := q.pending
-	q.pending, q.spare = q.spare, nil
-	return buffer
+	q.pending, q.writing = q.writing, q.pending
+	return q.writing.AppendParts(written[:0])
 }
 
 // trim frees buffers that were far larger than needed since the last call, and reports whether the
@@ -117,13 +123,12 @@ func (q *sendQueue) trim() (isIdle bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	maxCapacity := max(4*q.peakBytes, maxIdleBufferBytes)
-	if cap(q.spare) > maxCapacity {
-		q.spare = nil
+	for _, frames := range []*wire.Writer{&q.pending, &q.writing} {
+		if cap(frames.Buffer) > maxCapacity && frames.GetSize() == 0 {
+			*frames = wire.Writer{}
+		}
 	}
-	if cap(q.pending) > maxCapacity && len(q.pending) == 0 {
-		q.pending = nil
-	}
-	isIdle = q.peakBytes == 0 && q.writingBytes == 0
-	q.peakBytes = len(q.pending)
+	isIdle = q.peakBytes == 0 && q.writing.GetSize() == 0
+	q.peakBytes = len(q.pending.Buffer)
 	return isIdle
 }

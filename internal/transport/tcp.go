@@ -13,6 +13,7 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/loop"
+	"pacelog/internal/wire"
 )
 
 // maintenanceInterval paces keepalives, which follow within two intervals of the last frame, and
@@ -166,6 +167,12 @@ func (t *TCP) Send(node ids.Node, lane Lane, parts ...[]byte) bool {
 	}
 	queue := t.getQueue(node, lane)
 	return queue != nil && frameBytes <= MaxFrameBytes && queue.push(dataFrame, parts...)
+}
+
+// SendShared implements Network.
+func (t *TCP) SendShared(node ids.Node, lane Lane, header []byte, body *wire.Writer) bool {
+	queue := t.getQueue(node, lane)
+	return queue != nil && len(header)+body.GetSize() <= MaxFrameBytes && queue.pushFrame(dataFrame, body, header)
 }
 
 // getQueue returns nil if the lane is down. It starts the first dial of a data lane.

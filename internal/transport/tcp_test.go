@@ -18,6 +18,7 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/version"
+	"pacelog/internal/wire"
 )
 
 // Both ends dial every lane at once, with frames queued, so the duplicate must lose none of them.
@@ -44,6 +45,29 @@ func TestSimultaneousDialsDeliverAllFramesInOrder(t *testing.T) {
 		}
 		a.close()
 		b.close()
+	}
+}
+
+func TestSharedValuesArriveInOrderWithCopiedFrames(t *testing.T) {
+	for _, options := range [][]func(*TCPConfig){nil, {withWrappedDial}} {
+		a, b := newTestNode(t, 1, options...), newTestNode(t, 2, options...)
+		connectNodes(t, a, b)
+		var expected []string
+		body := wire.Writer{SharesValues: true}
+		for index := range 40 {
+			var copied wire.Writer
+			for valueIndex := range index % 4 {
+				value := bytes.Repeat([]byte{byte(index)}, (index+valueIndex)%3*wire.MinSharedBytes)
+				body.PutImmutableBytes(value)
+				copied.PutBytes(value)
+			}
+			require.True(t, a.SendShared(2, Live, []byte("head"), &body))
+			require.True(t, a.Send(2, Live, []byte("copied")))
+			clear(body.Buffer)
+			body.Reset()
+			expected = append(expected, "head"+string(copied.Buffer), "copied")
+		}
+		require.True(t, slices.Equal(expected, b.waitForFrames(t, Live, len(expected))))
 	}
 }
 
@@ -227,7 +251,7 @@ func TestStalledLoopBoundsBothEndsAndBuffersShrink(t *testing.T) {
 	waitUntil(t, "buffers released", func() bool {
 		queue.mutex.Lock()
 		defer queue.mutex.Unlock()
-		return cap(queue.pending)+cap(queue.spare) <= 2*maxIdleBufferBytes
+		return cap(queue.pending.Buffer)+cap(queue.writing.Buffer) <= 2*maxIdleBufferBytes
 	})
 }
 

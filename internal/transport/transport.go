@@ -4,6 +4,7 @@ package transport
 import (
 	"pacelog/internal/ids"
 	"pacelog/internal/version"
+	"pacelog/internal/wire"
 )
 
 // Lane is a traffic class with its own connection, so that one cannot queue behind another.
@@ -65,4 +66,6 @@ type Network interface {
 	// Send copies the concatenation of parts into the lane's bounded queue as one frame. It drops the
 	// frame and returns false if the queue is full or the lane is down.
 	Send(peer ids.Node, lane Lane, parts ...[]byte) bool
+	// SendShared is Send of header and body. It does not copy the values that body shares.
+	SendShared(peer ids.Node, lane Lane, header []byte, body *wire.Writer) bool
 }

@@ -14,10 +14,15 @@ type Writer struct {
 	Buffer []byte
 	// Origin is the position of Buffer's first byte, for an owner that joins several buffers.
 	Origin int
+	// SharesValues lets PutImmutableBytes omit values from Buffer. The owner must then use the methods in shared.go.
+	SharesValues bool
+
+	shared      []sharedValue
+	sharedBytes int
 }
 
 // GetPosition returns the position of the next byte.
-func (w *Writer) GetPosition() int { return w.Origin + len(w.Buffer) }
+func (w *Writer) GetPosition() int { return w.Origin + w.GetSize() }
 
 // PutByte appends one byte.
 func (w *Writer) PutByte(value byte) { w.Buffer = append(w.Buffer, value) }

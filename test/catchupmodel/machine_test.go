@@ -13,6 +13,7 @@ import (
 	"pacelog/internal/node"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/transport"
+	"pacelog/internal/wire"
 )
 
 // machine is one node's hardware. It is that node's network.
@@ -70,6 +71,10 @@ func (m *machine) IsRefusingDials(ids.Node) bool                      { return f
 func (m *machine) SetPeerAddress(ids.Node, string)                    {}
 func (m *machine) CheckPeerVersions([]string) error                   { return nil }
 func (m *machine) GetSeedNode(address string) ids.Node                { return ids.Node(address[0] - '0') }
+
+func (m *machine) SendShared(to ids.Node, lane transport.Lane, header []byte, body *wire.Writer) bool {
+	return m.Send(to, lane, body.AppendParts([][]byte{header})...)
+}
 
 func (m *machine) Send(to ids.Node, lane transport.Lane, parts ...[]byte) bool {
 	const packetBytes = 32 << 10

@@ -13,6 +13,7 @@ import (
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/transport"
+	"pacelog/internal/wire"
 )
 
 // checkDurableCopies verifies rule 4: if all servers lost power now, a majority of each group's voters would
@@ -117,4 +118,7 @@ func (disconnectedNetwork) IsRefusingDials(ids.Node) bool                      {
 func (disconnectedNetwork) SetPeerAddress(ids.Node, string)                    {}
 func (disconnectedNetwork) SetKeepaliveMode(ids.Node, transport.KeepaliveMode) {}
 func (disconnectedNetwork) GetSeedNode(string) ids.Node                        { return ids.NoNode }
-func (disconnectedNetwork) Send(ids.Node, transport.Lane, ...[]byte) bool      { return false }
+func (disconnectedNetwork) SendShared(ids.Node, transport.Lane, []byte, *wire.Writer) bool {
+	return false
+}
+func (disconnectedNetwork) Send(ids.Node, transport.Lane, ...[]byte) bool { return false }

@@ -7,6 +7,7 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/transport"
+	"pacelog/internal/wire"
 )
 
 const (
@@ -166,6 +167,10 @@ func (e *endpoint) close(isHostUp bool) {
 		}
 	}
 	clear(e.connections)
+}
+
+func (e *endpoint) SendShared(peer ids.Node, lane transport.Lane, header []byte, body *wire.Writer) bool {
+	return e.Send(peer, lane, body.AppendParts([][]byte{header})...)
 }
 
 func (e *endpoint) Send(peer ids.Node, lane transport.Lane, parts ...[]byte) bool {

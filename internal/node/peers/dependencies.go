@@ -38,6 +38,7 @@ type Network interface {
 	GetMismatch(peer ids.Node) error
 	GetSeedNode(address string) ids.Node
 	Send(peer ids.Node, lane transport.Lane, parts ...[]byte) bool
+	SendShared(peer ids.Node, lane transport.Lane, header []byte, body *wire.Writer) bool
 	SetCluster(cluster transport.Cluster)
 	SetKeepaliveMode(peer ids.Node, mode transport.KeepaliveMode)
 	SetPeerAddress(peer ids.Node, address string)

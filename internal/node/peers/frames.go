@@ -48,9 +48,10 @@ func (t *Table) OpenOutbox(p *Peer, lane transport.Lane) *wire.Writer {
 		p.isQueuedForSend = true
 		t.sendQueue = append(t.sendQueue, p)
 	}
-	if len(p.outboxes[lane].Buffer) >= maxOutboxBytes {
+	if p.outboxes[lane].GetSize() >= maxOutboxBytes {
 		t.sendOutbox(p, lane)
 	}
+	p.outboxes[lane].SharesValues = true
 	return &p.outboxes[lane]
 }
 
@@ -61,7 +62,7 @@ func (t *Table) SendFrames(isDue bool) {
 		if len(p.outboxes[transport.Control].Buffer) > 0 {
 			t.sendOutbox(p, transport.Control)
 		}
-		size := len(p.outboxes[transport.Live].Buffer)
+		size := p.outboxes[transport.Live].GetSize()
 		p.isQueuedForSend = size > 0 && size < maxDelayedBytes && !isDue
 		if p.isQueuedForSend {
 			delayed = append(delayed, p)
@@ -81,18 +82,24 @@ func (t *Table) sendOutbox(p *Peer, lane transport.Lane) {
 		outbox.PutByte(messagePing)
 		outbox.PutInt(int64(t.Loop.Now()))
 	}
-	if isSent := t.SendFrame(p.ID, lane, outbox.Buffer); lane == transport.Live {
+	if isSent := t.sendFrame(p.ID, lane, outbox, nil); lane == transport.Live {
 		p.isLiveLaneRefusing = !isSent
 		t.Events.HandleLiveFrameEnd(p, isSent)
 	}
-	outbox.Buffer = outbox.Buffer[:0]
+	outbox.Reset()
 	if cap(outbox.Buffer) > 4*maxOutboxBytes {
 		outbox.Buffer = nil
 	}
 }
 
-// SendFrame also makes sure that a broken link is noticed as soon as with slow heartbeats.
+// SendFrame copies parts.
 func (t *Table) SendFrame(to ids.Node, lane transport.Lane, parts ...[]byte) bool {
+	return t.sendFrame(to, lane, nil, parts)
+}
+
+// sendFrame sends outbox, or parts if that is nil. It also makes sure that a broken link is noticed as soon as with slow
+// heartbeats.
+func (t *Table) sendFrame(to ids.Node, lane transport.Lane, outbox *wire.Writer, parts [][]byte) bool {
 	p := t.FindPeer(to)
 	if p != nil && p.isExcluded {
 		return false
@@ -100,7 +107,12 @@ func (t *Table) SendFrame(to ids.Node, lane transport.Lane, parts ...[]byte) boo
 	if p != nil {
 		t.scheduleProbe(p, max(p.lastReceipt, p.probe.sendTime)+SlowHeartbeatInterval)
 	}
-	isSent := t.transmitFrame(to, lane, parts...)
+	var isSent bool
+	if outbox == nil {
+		isSent = t.transmitFrame(to, lane, parts...)
+	} else {
+		isSent = t.canTransmit() && t.Network.SendShared(to, lane, t.encodeFrameHeader(), outbox)
+	}
 	if !isSent && p != nil && lane != transport.Control {
 		t.requestDial(p, lane)
 	}
@@ -116,17 +128,24 @@ func (t *Table) requestDial(p *Peer, lane transport.Lane) {
 	}
 }
 
-func (t *Table) transmitFrame(to ids.Node, lane transport.Lane, parts ...[]byte) bool {
-	if t.IsStopped() || t.networkStartTime == 0 {
-		return false
-	}
+func (t *Table) canTransmit() bool { return !t.IsStopped() && t.networkStartTime != 0 }
+
+// encodeFrameHeader returns a buffer that is valid until its next call.
+func (t *Table) encodeFrameHeader() []byte {
 	header := &t.frameHeader
 	header.Buffer = header.Buffer[:0]
 	header.PutUint(t.Directory.GetBoot().ID)
 	header.PutUint(t.WAL.GetSyncedSequence())
 	header.PutByte(messageVersion)
 	header.PutByte(byte(t.Directory.GetClusterVersion()))
-	t.frameParts = append(append(t.frameParts[:0], header.Buffer), parts...)
+	return header.Buffer
+}
+
+func (t *Table) transmitFrame(to ids.Node, lane transport.Lane, parts ...[]byte) bool {
+	if !t.canTransmit() {
+		return false
+	}
+	t.frameParts = append(append(t.frameParts[:0], t.encodeFrameHeader()), parts...)
 	isSent := t.Network.Send(to, lane, t.frameParts...)
 	clear(t.frameParts)
 	return isSent

@@ -16,36 +16,37 @@ type ShardOutbox struct {
 	newPeers []ids.Node
 }
 
-// outgoingMessage is the bytes of ShardOutbox.bodies from the end of its predecessor to end.
+// outgoingMessage is the content of ShardOutbox.bodies from the end of its predecessor to end.
 type outgoingMessage struct {
 	peer *Peer
 	lane transport.Lane
-	end  int
+	end  wire.Mark
 }
 
 // OpenShardOutbox prepares o, which is new or merged.
-func (t *Table) OpenShardOutbox(o *ShardOutbox) { o.table = t }
+func (t *Table) OpenShardOutbox(o *ShardOutbox) { o.table, o.bodies.SharesValues = t, true }
 
 // MergeShardOutbox adds the messages of o to the next frames.
 func (t *Table) MergeShardOutbox(o *ShardOutbox) {
 	for _, id := range o.newPeers {
 		t.EnsurePeer(id)
 	}
-	start := 0
+	var start wire.Mark
 	for _, message := range o.messages {
-		w := t.openRaftOutbox(message.peer, message.lane)
-		w.Buffer, start = append(w.Buffer, o.bodies.Buffer[start:message.end]...), message.end
+		t.openRaftOutbox(message.peer, message.lane).PutRange(&o.bodies, start, message.end)
+		start = message.end
 	}
+	o.bodies.Reset()
 	if cap(o.bodies.Buffer) > min(2*maxOutboxBytes, t.Limits.WALQueueBytes/32) {
 		o.bodies.Buffer = nil
 	}
-	o.bodies.Buffer, o.messages, o.newPeers = o.bodies.Buffer[:0], o.messages[:0], nil
+	o.messages, o.newPeers = o.messages[:0], nil
 }
 
 func (o *ShardOutbox) SendRaftMessage(id ids.Group, to ids.Node, message *raft.Message) {
 	if p := o.EnsurePeer(to); p.HasAcceptedBoot {
 		encodeRaftMessage(&o.bodies, id, message)
-		o.messages = append(o.messages, outgoingMessage{p, selectLane(message), len(o.bodies.Buffer)})
+		o.messages = append(o.messages, outgoingMessage{p, selectLane(message), o.bodies.GetMark()})
 	}
 }
 
