@@ -2,6 +2,8 @@ package loadgen
 
 import (
 	"encoding/binary"
+	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -26,11 +28,40 @@ type telemetryField struct {
 	minimum, spread uint64
 	decimals        int
 	choices         []string
+
+	prefix [32]byte // `,"name":`, padded so that it is copied without a call
+	scale  uint64   // 10^decimals
+}
+
+func init() {
+	for index := range telemetryFields {
+		field := &telemetryFields[index]
+		copy(field.prefix[:], `,"`+field.name+`":`)
+		field.scale = uint64(math.Pow10(field.decimals))
+	}
+}
+
+// fourDigits holds the text of each number below 10,000 with leading zeros, in little-endian order.
+var fourDigits = func() (table [10000]uint32) {
+	for value := range uint32(len(table)) {
+		table[value] = 0x30303030 | value/1000 | value/100%10<<8 | value/10%10<<16 | value%10<<24
+	}
+	return table
+}()
+
+// appendNumber is strconv.AppendUint in base 10, at a third of its cost for short numbers.
+func appendNumber(buffer []byte, value uint64) []byte {
+	if value >= 10000 {
+		return binary.LittleEndian.AppendUint32(appendNumber(buffer, value/10000), fourDigits[value%10000])
+	}
+	text := fourDigits[value]
+	zeroCount := bits.TrailingZeros32(text&0x0f0f0f0f|1<<24) / 8
+	return binary.LittleEndian.AppendUint32(buffer, text>>(8*zeroCount))[:len(buffer)+4-zeroCount]
 }
 
 // telemetryFields resembles a fleet-management report. Values are independent, with the range and
 // resolution of the real quantity; a choice is listed several times to make it more frequent.
-var telemetryFields = []telemetryField{
+var telemetryFields = [...]telemetryField{
 	{name: "vehicle_id", minimum: 100000, spread: 900000},
 	{name: "event_type", variation: noisy, choices: []string{"position", "position", "position", "position", "engine_status", "engine_status", "geofence_exit", "harsh_braking"}},
 	{name: "trace_id", variation: noisy, minimum: 1e18, spread: 8e18},
@@ -126,11 +157,12 @@ func appendTelemetry(buffer []byte, end int, identity stamp, now time.Time, rand
 	for index := 0; len(buffer) < end; index++ {
 		complete = len(buffer)
 		field := &telemetryFields[index%len(telemetryFields)]
-		buffer = append(append(buffer, `,"`...), field.name...)
+		buffer = slices.Grow(buffer, len(field.prefix))
+		*(*[32]byte)(buffer[complete : complete+32]) = field.prefix
+		buffer = buffer[:complete+len(field.name)+len(`,"":`)]
 		if round := index / len(telemetryFields); round > 0 {
-			buffer = strconv.AppendInt(append(buffer, '_'), int64(round), 10)
+			buffer = append(appendNumber(append(buffer[:len(buffer)-len(`":`)], '_'), uint64(round)), `":`...)
 		}
-		buffer = append(buffer, `":`...)
 		var sample uint64
 		switch field.variation {
 		case constant:
@@ -154,18 +186,15 @@ func (f *telemetryField) appendSample(buffer []byte, sample uint64) []byte {
 	if f.choices != nil {
 		return append(append(append(buffer, '"'), f.choices[sample%uint64(len(f.choices))]...), '"')
 	}
-	scale := uint64(1)
-	for range f.decimals {
-		scale *= 10
-	}
 	value := f.minimum + sample%f.spread
-	buffer = strconv.AppendUint(buffer, value/scale, 10)
-	if f.decimals > 0 {
-		// Adding scale keeps the fraction's leading zeros; the decimal point replaces the extra digit.
-		point := len(buffer)
-		buffer = strconv.AppendUint(buffer, scale+value%scale, 10)
-		buffer[point] = '.'
+	if f.decimals == 0 {
+		return appendNumber(buffer, value)
 	}
+	buffer = appendNumber(buffer, value/f.scale)
+	// Adding scale keeps the fraction's leading zeros; the decimal point replaces the extra digit.
+	point := len(buffer)
+	buffer = appendNumber(buffer, f.scale+value%f.scale)
+	buffer[point] = '.'
 	return buffer
 }
 

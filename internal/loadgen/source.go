@@ -11,11 +11,10 @@ import (
 	"time"
 
 	"pacelog/internal/loadgen/hrtimer"
+	"pacelog/internal/loadgen/pipeline"
 )
 
 const (
-	// minSleep bounds a generator's wakeups, and so the latency that it adds itself.
-	minSleep = 150 * time.Microsecond
 	// maxSleep bounds the time until a generator sees a new rate or the end of the run.
 	maxSleep = 10 * time.Millisecond
 	// maxPreloadQueueLength bounds a stream's pending appends in a preload. A stream has only a few in flight, so that
@@ -151,7 +150,8 @@ func (g *generator) runSchedule(timer *hrtimer.Timer) {
 	for {
 		elapsed, stopTime := runner.GetElapsed(), time.Duration(runner.stopTime.Load())
 		now := float64(min(elapsed, stopTime))
-		rate := math.Float64frombits(g.source.rateBits.Load()) * g.getShare() / float64(g.source.workload.RecordsPerBatch) / 1e9
+		batchRate := math.Float64frombits(g.source.rateBits.Load()) / float64(g.source.workload.RecordsPerBatch)
+		rate := batchRate * g.getShare() / 1e9
 		if first := position + remaining/rate; first < now {
 			runner.recorder.lag.recordDelay(time.Duration(first), elapsed)
 		}
@@ -170,7 +170,7 @@ func (g *generator) runSchedule(timer *hrtimer.Timer) {
 			position = now
 		}
 		wait := min(position+remaining/rate-float64(runner.GetElapsed()), float64(maxSleep))
-		timer.Sleep(max(time.Duration(wait), minSleep))
+		timer.Sleep(max(time.Duration(wait), pipeline.GetCycleTime(batchRate/float64(runner.config.ProcessCount))))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -27,10 +28,11 @@ type attempt struct {
 // connection pipelines Produce requests. Its queues are bounded by the windows of the client's streams.
 // It is never reopened: the client replaces it.
 type connection struct {
-	client    *client
-	node      int32
-	dialed    chan struct{} // closed once dialError is set
-	dialError error
+	client     *client
+	node       int32
+	dialed     chan struct{} // closed once dialError is set
+	dialError  error
+	isReplaced atomic.Bool // the client no longer lists it
 
 	mutex         sync.Mutex
 	isClosed      bool
@@ -93,6 +95,7 @@ func (c *connection) run() {
 	}
 	c.client.mutex.Lock()
 	delete(c.client.connections, c.node)
+	c.isReplaced.Store(true)
 	c.client.mutex.Unlock()
 	c.mutex.Lock()
 	c.isClosed = true

@@ -61,6 +61,8 @@ type Driver struct {
 	versions   map[int16]int16
 	partitions []*partition
 	streams    []*stream
+	checkTimes []atomic.Int64 // by stream; apart from the streams, so that sweep reads few cache lines
+	openTime   time.Time
 	clients    []*client
 	pool       *pipeline.Pool
 	encoders   sync.Pool
@@ -92,7 +94,7 @@ func Open(ctx context.Context, config Config) (*Driver, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	d := &Driver{config: config, addresses: map[int32]string{}}
+	d := &Driver{config: config, openTime: time.Now(), addresses: map[int32]string{}}
 	d.encoders.New = func() any { return new(encoder) }
 	err := d.loadTopic(ctx)
 	if err == nil && config.UsesZstd {
@@ -147,10 +149,11 @@ func (d *Driver) Prepare(ctx context.Context, streams []loadgen.Stream) error {
 	for range clientCount {
 		d.clients = append(d.clients, &client{driver: d})
 	}
-	for _, description := range streams {
+	d.checkTimes = make([]atomic.Int64, len(streams))
+	for index, description := range streams {
 		producer, p := producers[description.Producer], d.partitions[description.Group]
 		s := &stream{partition: p, client: d.clients[description.Client], producerID: producer.ProducerID, epoch: producer.ProducerEpoch}
-		d.streams = append(d.streams, s)
+		s.checkTime, d.streams = &d.checkTimes[index], append(d.streams, s)
 	}
 	d.goroutines.Go(d.sweep)
 	group, ctx := errgroup.WithContext(ctx)
@@ -210,12 +213,14 @@ func (d *Driver) Send(request *loadgen.Append) {
 func (d *Driver) sweep() {
 	for retry.Sleep(d.lifetime, retryBackoff) {
 		now := time.Now()
-		for _, s := range d.streams {
-			s.mutex.Lock()
-			if len(s.window) > 0 || len(s.waiting) > 0 {
+		elapsed := int64(now.Sub(d.openTime))
+		for index, s := range d.streams {
+			if checkTime := d.checkTimes[index].Load(); checkTime != 0 && checkTime <= elapsed {
+				s.mutex.Lock()
+				s.checkTime.Store(0)
 				s.checkTimeouts(now)
+				s.mutex.Unlock()
 			}
-			s.mutex.Unlock()
 		}
 	}
 }

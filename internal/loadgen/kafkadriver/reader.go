@@ -222,6 +222,10 @@ func (f *fetcher) consume(c *cursor, offset int64, answer *kmsg.FetchResponseTop
 		c.retryTime = time.Now().Add(retryBackoff)
 		return nil
 	}
+	if offset, answer.RecordBatches = visitPlainBatches(answer.RecordBatches, int(c.partition.index), offset, f.visit); len(answer.RecordBatches) == 0 {
+		c.offset = offset
+		return nil
+	}
 	options := kgo.ProcessFetchPartitionOpts{Offset: offset, Topic: f.driver.config.Topic, Partition: c.partition.index}
 	fetched, nextOffset := kgo.ProcessFetchPartition(options, answer, f.decompressor, nil)
 	for _, record := range fetched.Records {

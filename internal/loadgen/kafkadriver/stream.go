@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -44,6 +45,9 @@ type batch struct {
 type stream struct {
 	partition *partition
 	client    *client
+	// checkTime is the earliest time at which checkTimeouts can have work, since Driver.openTime, or 0 if there is none.
+	// It is an element of Driver.checkTimes, and changes only under mutex.
+	checkTime *atomic.Int64
 
 	// mutex guards the remaining fields and the batches. A connection's mutex may be taken while it is held.
 	mutex        sync.Mutex
@@ -61,7 +65,8 @@ type stream struct {
 	needsResend bool
 	retryTime   time.Time
 	backoff     time.Duration
-	isLingering bool // the waiting appends form no batch yet
+	isLingering bool        // the waiting appends form no batch yet
+	connection  *connection // of the last attempt
 }
 
 // reply is how an attempt ended.
@@ -171,6 +176,7 @@ func (s *stream) startLinger(delay time.Duration) {
 
 // sendReadyAppends sends whatever the window allows.
 func (s *stream) sendReadyAppends(now time.Time) {
+	defer s.scheduleCheck(now)
 	node := s.partition.getLeader().node
 	if s.needsResend {
 		hasNewLeader := len(s.window) > 0 && s.window[0].node != node
@@ -190,6 +196,24 @@ func (s *stream) sendReadyAppends(now time.Time) {
 		if b := s.window[index]; b.appends != nil && !b.isInFlight {
 			s.transmit(b, node, now)
 		}
+	}
+}
+
+// scheduleCheck sets checkTime. It leaves an earlier time, which costs one needless check instead of a store per append.
+func (s *stream) scheduleCheck(now time.Time) {
+	if len(s.window) == 0 && len(s.waiting) == 0 {
+		return
+	}
+	dueTime := now
+	if !s.needsResend && len(s.window) > 0 && s.window[0].isInFlight {
+		dueTime = s.window[0].sendTime.Add(stallThreshold)
+		if len(s.waiting) > 0 && s.waiting[0].Deadline.Before(dueTime) {
+			dueTime = s.waiting[0].Deadline
+		}
+	}
+	checkTime := max(int64(dueTime.Sub(s.client.driver.openTime)), 1)
+	if previous := s.checkTime.Load(); previous == 0 || checkTime < previous {
+		s.checkTime.Store(checkTime)
 	}
 }
 
@@ -225,7 +249,10 @@ func (s *stream) transmit(b *batch, node int32, now time.Time) {
 	s.inFlightCount++
 	e := s.client.driver.encoders.Get().(*encoder)
 	defer s.client.driver.encoders.Put(e)
-	if !s.client.getConnection(node).enqueue(e.encodeRequest(b), attempt{b, b.attemptCount}, now) {
+	if s.connection == nil || s.connection.node != node || s.connection.isReplaced.Load() {
+		s.connection = s.client.getConnection(node)
+	}
+	if !s.connection.enqueue(e.encodeRequest(b), attempt{b, b.attemptCount}, now) {
 		s.failAttempt(b, reply{cause: "connection lost"}, now)
 	}
 }

@@ -17,7 +17,21 @@ const (
 	// responseWeight is the work per byte of a response, relative to bulk input. A reader with more than about
 	// 16 responses leaves the loop, so that a few busy connections use as many cores.
 	responseWeight = 64
+
+	// The bounds of GetCycleTime, and its growth with each request per second.
+	minCycleTime, maxCycleTime = 150 * time.Microsecond, time.Millisecond
+	cycleTimePerRate           = 4 * time.Nanosecond
+	// ratePeriod is the time over which a Pool measures its rate.
+	ratePeriod = 50 * time.Millisecond
 )
+
+var origin = time.Now()
+
+// GetCycleTime returns the least time between two wakeups of a generator that sends requestRate requests per second.
+// It bounds the cost of the wakeups, and so the latency that the generator adds itself.
+func GetCycleTime(requestRate float64) time.Duration {
+	return min(max(time.Duration(requestRate*float64(cycleTimePerRate)), minCycleTime), maxCycleTime)
+}
 
 // Pool bounds the writes in progress. Further connections wait in a queue, where their requests add up and share a
 // system call, so a generator that is short of CPU needs less of it.
@@ -28,6 +42,10 @@ type Pool struct {
 	mutex         sync.Mutex
 	freeSlotCount int
 	waiting       []*Conn // holds a connection at most once
+	writeCount    int     // since rateTime
+
+	// These belong to the loop.
+	rateTime, cycleTime, inputTime time.Duration
 }
 
 // NewPool returns a pool that the caller closes.
@@ -36,7 +54,24 @@ func NewPool() (*Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Pool{loop: eventLoop, freeSlotCount: (runtime.GOMAXPROCS(0) + 2) / 3}, nil
+	p := &Pool{loop: eventLoop, freeSlotCount: (runtime.GOMAXPROCS(0) + 1) / 2}
+	eventLoop.SetFlush(p.paceInput)
+	return p, nil
+}
+
+// paceInput makes a busy pool read in cycles, so that a response wakes no thread.
+func (p *Pool) paceInput() {
+	now := p.loop.Now()
+	if elapsed := now - p.rateTime; elapsed >= ratePeriod {
+		p.mutex.Lock()
+		p.cycleTime = GetCycleTime(float64(p.writeCount) / elapsed.Seconds())
+		p.writeCount, p.rateTime = 0, now
+		p.mutex.Unlock()
+	}
+	if p.cycleTime > minCycleTime && now >= p.inputTime {
+		p.inputTime = now + p.cycleTime
+		p.loop.DeferInput(p.cycleTime)
+	}
 }
 
 // Close requires that all connections have been closed.
@@ -55,34 +90,31 @@ func (p *Pool) Adopt(conn net.Conn) (*Conn, error) {
 	return &Conn{Conn: socket, socket: socket, pool: p}, nil
 }
 
-// startWrite writes on the calling goroutine if a slot is free, unless isBusy.
-func (p *Pool) startWrite(c *Conn, isBusy bool) {
+// takeSlot reports whether a slot was free. If not, a connection other than nil waits for one.
+func (p *Pool) takeSlot(waiter *Conn) bool {
 	p.mutex.Lock()
-	if p.freeSlotCount == 0 {
-		p.waiting = append(p.waiting, c)
-		p.mutex.Unlock()
-		return
+	defer p.mutex.Unlock()
+	if p.freeSlotCount > 0 {
+		p.freeSlotCount--
+		return true
 	}
-	p.freeSlotCount--
-	p.mutex.Unlock()
-	if isBusy {
-		go p.drainQueue(c)
-	} else if next := p.writeAndTakeNext(c); next != nil {
-		go p.drainQueue(next)
+	if waiter != nil {
+		p.waiting = append(p.waiting, waiter)
 	}
+	return false
 }
 
 func (p *Pool) drainQueue(c *Conn) {
 	for c != nil {
-		c = p.writeAndTakeNext(c)
+		c = p.finishWrite(c, c.writePending())
 	}
 }
 
-// writeAndTakeNext returns the connection that inherits the caller's slot, or frees the slot and returns nil.
-func (p *Pool) writeAndTakeNext(c *Conn) *Conn {
-	hasMore := c.writePending()
+// finishWrite returns the connection that inherits the caller's slot, or frees the slot and returns nil.
+func (p *Pool) finishWrite(c *Conn, hasMore bool) *Conn {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.writeCount++
 	if hasMore {
 		p.waiting = append(p.waiting, c)
 	}
@@ -103,8 +135,8 @@ type Conn struct {
 
 	mutex          sync.Mutex
 	pending, spare []byte
-	isWriting      bool // until writePending returns false
-	writeTime      time.Time
+	isWriting      bool          // until writeData returns false
+	writeTime      time.Duration // since origin
 }
 
 // RunReader returns once read has, which makes all further reads. It may run on the event loop, so it must not
@@ -131,23 +163,31 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-// Write always succeeds. A failure closes the connection, which its reader reports.
+// Write always succeeds. A failure closes the connection, which its reader reports. Unless the connection is busy or
+// all slots are taken, the calling goroutine makes the system call, without a copy of data.
 func (c *Conn) Write(data []byte) (int, error) {
-	now := time.Now()
+	now := time.Since(origin)
 	c.mutex.Lock()
-	wasWriting, isBusy := c.isWriting, now.Sub(c.writeTime) < busyInterval
-	c.pending, c.isWriting, c.writeTime = append(c.pending, data...), true, now
+	wasWriting := c.isWriting
+	isDirect := !wasWriting && c.pool != nil && now-c.writeTime >= busyInterval && c.pool.takeSlot(nil)
+	if c.isWriting, c.writeTime = true, now; !isDirect {
+		c.pending = append(c.pending, data...)
+	}
 	c.mutex.Unlock()
 	switch {
+	case isDirect:
+		if next := c.pool.finishWrite(c, c.writeData(data)); next != nil {
+			go c.pool.drainQueue(next)
+		}
 	case wasWriting:
-	case c.pool != nil:
-		c.pool.startWrite(c, isBusy)
-	default:
+	case c.pool == nil:
 		go func() {
 			for hasMore := true; hasMore; {
 				hasMore = c.writePending()
 			}
 		}()
+	case c.pool.takeSlot(c):
+		go c.pool.drainQueue(c)
 	}
 	return len(data), nil
 }
@@ -156,7 +196,11 @@ func (c *Conn) writePending() (hasMore bool) {
 	c.mutex.Lock()
 	c.pending, c.spare = c.spare[:0], c.pending
 	c.mutex.Unlock()
-	if _, err := c.Conn.Write(c.spare); err != nil {
+	return c.writeData(c.spare)
+}
+
+func (c *Conn) writeData(data []byte) (hasMore bool) {
+	if _, err := c.Conn.Write(data); err != nil {
 		_ = c.Close() // It may be closed already.
 	}
 	c.mutex.Lock()
