@@ -1,4 +1,4 @@
-// Package pipeline serves the connections on which a driver pipelines appends. One event loop reads all of them, and
+// Package pipeline serves the connections on which a driver pipelines appends. A few event loops read all of them, and
 // a sender usually makes its own system call, so that an append wakes no goroutine; see journal/load-generator.md.
 package pipeline
 
@@ -6,6 +6,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pacelog/internal/loop"
@@ -17,6 +18,8 @@ const (
 	// responseWeight is the work per byte of a response, relative to bulk input. A reader with more than about
 	// 16 responses leaves the loop, so that a few busy connections use as many cores.
 	responseWeight = 64
+	// maxLoopCount event loops read about a million responses a second.
+	maxLoopCount = 6
 
 	// The bounds of GetCycleTime, and its growth with each request per second.
 	minCycleTime, maxCycleTime = 150 * time.Microsecond, time.Millisecond
@@ -36,46 +39,56 @@ func GetCycleTime(requestRate float64) time.Duration {
 // Pool bounds the writes in progress. Further connections wait in a queue, where their requests add up and share a
 // system call, so a generator that is short of CPU needs less of it.
 type Pool struct {
-	loop      *loop.Realtime
-	closeOnce sync.Once
+	loops        []*loop.Realtime
+	adoptedCount atomic.Uint32
+	closeOnce    sync.Once
 
 	mutex         sync.Mutex
 	freeSlotCount int
 	waiting       []*Conn // holds a connection at most once
 	writeCount    int     // since rateTime
-
-	// These belong to the loop.
-	rateTime, cycleTime, inputTime time.Duration
+	rateTime      time.Duration
+	cycleTime     time.Duration
 }
 
 // NewPool returns a pool that the caller closes.
 func NewPool() (*Pool, error) {
-	eventLoop, err := loop.NewRealtime()
-	if err != nil {
-		return nil, err
+	p := &Pool{freeSlotCount: (runtime.GOMAXPROCS(0) + 1) / 2}
+	for range min(p.freeSlotCount, maxLoopCount) {
+		eventLoop, err := loop.NewRealtime()
+		if err != nil {
+			p.Close()
+			return nil, err
+		}
+		eventLoop.SetFlush(func() {
+			// A busy pool reads in cycles, so that a response wakes no thread.
+			if cycleTime := p.measureCycleTime(); cycleTime > minCycleTime {
+				eventLoop.DeferInput(cycleTime)
+			}
+		})
+		p.loops = append(p.loops, eventLoop)
 	}
-	p := &Pool{loop: eventLoop, freeSlotCount: (runtime.GOMAXPROCS(0) + 1) / 2}
-	eventLoop.SetFlush(p.paceInput)
 	return p, nil
 }
 
-// paceInput makes a busy pool read in cycles, so that a response wakes no thread.
-func (p *Pool) paceInput() {
-	now := p.loop.Now()
+func (p *Pool) measureCycleTime() time.Duration {
+	now := time.Since(origin)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if elapsed := now - p.rateTime; elapsed >= ratePeriod {
-		p.mutex.Lock()
-		p.cycleTime = GetCycleTime(float64(p.writeCount) / elapsed.Seconds())
-		p.writeCount, p.rateTime = 0, now
-		p.mutex.Unlock()
+		p.cycleTime, p.writeCount, p.rateTime = GetCycleTime(float64(p.writeCount)/elapsed.Seconds()), 0, now
 	}
-	if p.cycleTime > minCycleTime && now >= p.inputTime {
-		p.inputTime = now + p.cycleTime
-		p.loop.DeferInput(p.cycleTime)
-	}
+	return p.cycleTime
 }
 
 // Close requires that all connections have been closed.
-func (p *Pool) Close() { p.closeOnce.Do(p.loop.Close) }
+func (p *Pool) Close() {
+	p.closeOnce.Do(func() {
+		for _, eventLoop := range p.loops {
+			eventLoop.Close()
+		}
+	})
+}
 
 // Adopt takes over conn, and closes it if that fails.
 func (p *Pool) Adopt(conn net.Conn) (*Conn, error) {
@@ -83,10 +96,11 @@ func (p *Pool) Adopt(conn net.Conn) (*Conn, error) {
 	if !isPlain {
 		return &Conn{Conn: conn}, nil
 	}
-	socket, err := p.loop.AdoptSocket(plain)
+	socket, err := p.loops[int(p.adoptedCount.Add(1))%len(p.loops)].AdoptSocket(plain)
 	if err != nil {
 		return nil, err
 	}
+	socket.ReadWithoutDelay() // The loops divide the work already, so helpers would only add wakeups.
 	return &Conn{Conn: socket, socket: socket, pool: p}, nil
 }
 
