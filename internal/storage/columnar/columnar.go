@@ -30,7 +30,7 @@ const (
 
 	checksumBytes = 8
 	// inputPaddingBytes beyond its input are loaded and ignored by the encoder, which copies input without that capacity.
-	inputPaddingBytes = 16
+	inputPaddingBytes = 64
 	// maxPooledCount bounds the samples and strings for which a pooled encoder or decoder keeps capacity.
 	maxPooledCount = 1 << 19
 )

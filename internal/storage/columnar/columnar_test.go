@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,8 +38,18 @@ func checkRoundTrip(t require.TestingT, raw []byte) (encoded []byte) {
 	decoded, err := AppendDecoded([]byte(prefix), encoded[len(prefix):], rawBytes)
 	require.NoError(t, err)
 	require.True(t, prefix+string(raw) == string(decoded))
+	portable := portableEncoders.Get().(*encoder)
+	_, err = portable.addBatches(raw, Limit{})
+	require.NoError(t, err)
+	body, err := portable.appendBody([]byte(prefix), len(raw))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(body, encoded[:len(encoded)-checksumBytes]), "the encoding differs without assembly")
+	portable.reset()
+	portableEncoders.Put(portable)
 	return encoded[len(prefix):]
 }
+
+var portableEncoders = sync.Pool{New: func() any { return &encoder{inference: newInference()} }}
 
 func TestSizeIsNearEntropy(t *testing.T) {
 	const recordCount = 1600

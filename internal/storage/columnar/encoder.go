@@ -103,6 +103,8 @@ type encoder struct {
 	predictor  headerPredictor
 	context    uint16
 
+	usesAssembly bool
+
 	records    []parsedRecord // of the current batch
 	headers    []span         // their keys and values
 	parts      []patternPart
@@ -117,7 +119,7 @@ type encoder struct {
 	body         []byte
 }
 
-func newEncoder() *encoder { return &encoder{inference: newInference()} }
+func newEncoder() *encoder { return &encoder{inference: newInference(), usesAssembly: canRunAssembly} }
 
 // reset drops the references to the input, and returns the number of samples whose capacity remains.
 func (e *encoder) reset() (capacity int) {

@@ -1,0 +1,9 @@
+//go:build !amd64
+
+package columnar
+
+const canRunAssembly = false
+
+func followKnownEdges(_ *encoder, current *field, position, _ int) (*field, int) {
+	return current, position
+}
