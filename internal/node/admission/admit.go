@@ -45,7 +45,7 @@ func (c *Controller) RequestRoom(size int) (hasRoom bool, retryDelay time.Durati
 	if c.Config.Experiments.DisableAdmission {
 		return true, 0
 	}
-	c.window.base.startProbeIfDue(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0)
+	c.window.base.startProbeIfDue(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0, c.window.allowance)
 	return c.window.requestRoom(c.Now(), size)
 }
 

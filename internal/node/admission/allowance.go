@@ -15,6 +15,9 @@ const (
 	manyCommitsPerSample = 1000
 	// The processors are saturated up to saturatedIdleCores, and have full headroom from twice that.
 	saturatedIdleCores = 0.35
+	// The disk has full headroom while WAL writes take up to unsaturatedWALShare of the time, and may be saturated from
+	// saturatedWALShare.
+	unsaturatedWALShare, saturatedWALShare = 0.4, 0.6
 )
 
 // resourceUsage is the evidence that a delay is the window's own queue.
@@ -22,6 +25,8 @@ type resourceUsage struct {
 	idleCores float64
 	// diskHeadroom is 1 or more for prompt WAL writes without a flush backlog, and 0 or less for a saturated disk.
 	diskHeadroom float64
+	// walBusyShare is the part of the time in which a WAL write is at the disk.
+	walBusyShare float64
 	// backlogBreadth is 1 if many or all of the led groups wait, and near 0 if one group floods the others.
 	backlogBreadth float64
 }
@@ -29,16 +34,17 @@ type resourceUsage struct {
 // getProcessorHeadroom has the scale of diskHeadroom.
 func (u resourceUsage) getProcessorHeadroom() float64 { return u.idleCores/saturatedIdleCores - 1 }
 
-// getAllowance returns the part of the commit latency that a smaller window would not remove. Without it, the window and
+// computeAllowance returns the part of the commit latency that a smaller window would not remove. Without it, the window and
 // the drain rate would lower each other until only the fixed part was left. A saturated resource cancels its part. That
 // cannot hold the rate down, because a lower rate ends the saturation.
-func (w *window) getAllowance() time.Duration {
+func (w *window) computeAllowance() time.Duration {
 	hostDelay := loopDelaysPerCommit * max(0, w.drain.getLoopDelay()-timerResolution)
 	commitShare := float64(w.drain.getCommitCount()) / manyCommitsPerSample
 	jitter := scaleDuration(jitterFactor*w.drain.getJitter(), min(commitShare, w.usage.diskHeadroom))
 	allowance := min(hostDelay+jitter, maxAllowanceFactor*w.budget.Target)
-	// A disk with a queue of the whole target stays busy during any such delay.
-	walHeadroom := 1 - float64(w.getWALQueueTime())/float64(w.budget.Target)
+	// A disk with a queue of the whole target stays busy during any such delay, unless that queue waits for the loop.
+	idleHeadroom := (saturatedWALShare - w.usage.walBusyShare) / (saturatedWALShare - unsaturatedWALShare)
+	walHeadroom := max(1-float64(w.getWALQueueTime())/float64(w.budget.Target), idleHeadroom)
 	return scaleDuration(allowance, min(w.usage.getProcessorHeadroom(), w.usage.backlogBreadth, walHeadroom))
 }
 

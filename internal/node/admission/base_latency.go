@@ -25,12 +25,16 @@ type baseLatency struct {
 
 func (b *baseLatency) getValue() time.Duration { return slices.Min(b.lowest[:]) }
 
-func (b *baseLatency) startProbeIfDue(now time.Duration, wallTime time.Time, hasQueue bool) {
+// startProbeIfDue leaves the base as it is while allowance explains the latency. A probe would only cost throughput.
+func (b *baseLatency) startProbeIfDue(now time.Duration, wallTime time.Time, hasQueue bool, allowance time.Duration) {
 	periodNumber := wallTime.UnixNano() / int64(probePeriod)
 	if periodNumber == b.periodNumber {
 		return
 	}
-	b.periodNumber, b.hasCommit = periodNumber, false
+	if b.periodNumber = periodNumber; allowance > b.getValue() && b.latest < b.getValue()+allowance {
+		return
+	}
+	b.hasCommit = false
 	// A full window takes at least 1.5 times the base, unless the pipeline has room.
 	if hasQueue && b.latest > b.getValue()*5/4 {
 		b.probeStart, b.probeEnd, b.needsSample = now, now+min(b.latest, probePeriod/2), true

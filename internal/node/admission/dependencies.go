@@ -32,7 +32,9 @@ type Queue interface {
 type WAL interface {
 	CanSaveEntries() bool
 	IsRetaining() bool
+	GetBusyShare() float64
 	GetQueuedBytes() int
+	GetRate() float64
 }
 
 // Disk is implemented by diskspace.Monitor.

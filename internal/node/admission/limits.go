@@ -21,15 +21,20 @@ const (
 	breadthDecay   = 0.95
 )
 
+// fairRateDivisor is the highest usual replica count. With evenly spread leaders, a node leads at least that part of what it stores.
+const fairRateDivisor = 5
+
 // UpdateLimits follows each update of the node's Load.
 func (c *Controller) UpdateLimits() {
 	c.window.budget = c.Load.Budget
 	c.window.baseBytes = min(baseWindowBytes, c.Limits.UncommittedBytes/8)
 	c.updateUsage()
 	c.window.device, c.window.roundTrip, c.window.walQueueBytes = c.Load.Device, c.Load.RoundTrip, c.WAL.GetQueuedBytes()
+	c.window.fairRate = c.WAL.GetRate() / fairRateDivisor
 	c.window.drain.recordLoopDelay(c.Load.LoopDelay)
+	c.window.allowance = c.window.computeAllowance()
 	c.window.pacer.adjustToBacklog(c.GetSharedBacklog())
-	c.window.base.startProbeIfDue(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0)
+	c.window.base.startProbeIfDue(c.Now(), c.GetWallTime(), c.Load.QueueDelay > 0, c.window.allowance)
 }
 
 func (c *Controller) updateUsage() {
@@ -40,6 +45,7 @@ func (c *Controller) updateUsage() {
 	breadth := max(groupCount/manyGroupCount, groupShare*groupShare, breadthDecay*c.window.usage.backlogBreadth)
 	c.window.usage = resourceUsage{
 		idleCores:      float64(coreCount) - c.processorTime.PerSecond/float64(time.Second),
+		walBusyShare:   c.WAL.GetBusyShare(),
 		backlogBreadth: min(breadth, 1),
 	}
 	if !c.WAL.IsRetaining() && c.Load.Backlog <= load.BacklogThreshold {

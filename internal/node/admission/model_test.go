@@ -102,7 +102,7 @@ func (m *model) getQueueDelay(leader *modelLeader) time.Duration {
 func (m *model) admitAppends(leader *modelLeader) {
 	for size := m.batchBytes; leader.queuedBytes >= float64(size); leader.queuedBytes -= float64(size) {
 		delay := m.getQueueDelay(leader)
-		leader.base.startProbeIfDue(m.Now(), looptest.WallOrigin.Add(m.Now()+leader.clockOffset), delay > 2*modelTick)
+		leader.base.startProbeIfDue(m.Now(), looptest.WallOrigin.Add(m.Now()+leader.clockOffset), delay > 2*modelTick, leader.allowance)
 		if hasRoom, _ := leader.requestRoom(m.Now(), size); !hasRoom {
 			return
 		}

@@ -16,13 +16,13 @@ func TestQueueOfTheWALWidensNoWindow(t *testing.T) {
 	w.budget, w.roundTrip = load.DivideTarget(50*ms), 2*ms
 	w.device, w.walQueueBytes = load.Device{BytesPerSecond: diskRate, SyncTime: 3 * ms}, diskRate/2
 	for now := commitLatency; now < 20*time.Second; now += commitLatency {
-		w.base.startProbeIfDue(now, time.Unix(0, int64(now)), true)
+		w.base.startProbeIfDue(now, time.Unix(0, int64(now)), true, 0)
 		w.step.recordFullWindow(now, false)
 		w.drain.recordAdmission(commitBytes, true)
 		w.drain.recordLoopDelay(20 * ms)
 		w.recordCommit(now, commitBytes, commitLatency)
 	}
 	require.Less(t, w.getBaseLatency(), 10*ms)
-	require.Zero(t, w.getAllowance())
+	require.Zero(t, w.computeAllowance())
 	require.Less(t, w.getLimit(), commitBytes/5)
 }

@@ -27,9 +27,12 @@ type window struct {
 	usage         resourceUsage
 	device        load.Device
 	roundTrip     time.Duration
-	walQueueBytes int           // of all leaders
-	progressTime  time.Duration // of the latest commit, or admission into an empty window
-	emptyTime     time.Duration // of the latest admission into an empty window
+	walQueueBytes int // of all leaders
+	// fairRate is a leader's usual part of the bytes per second that the node stores for all leaders.
+	fairRate     float64
+	allowance    time.Duration // as of the latest tick or sample
+	progressTime time.Duration // of the latest commit, or admission into an empty window
+	emptyTime    time.Duration // of the latest admission into an empty window
 	// committedAdmissionTime is the latest admission of any committed append.
 	committedAdmissionTime time.Duration
 	drain                  drainMeter
@@ -39,7 +42,7 @@ type window struct {
 }
 
 func newWindow() window {
-	usage := resourceUsage{idleCores: 1, diskHeadroom: 1, backlogBreadth: 1}
+	usage := resourceUsage{idleCores: 1, diskHeadroom: 1, walBusyShare: 1, backlogBreadth: 1}
 	return window{baseBytes: baseWindowBytes, usage: usage, pacer: newPacer()}
 }
 
@@ -73,8 +76,9 @@ func (w *window) getBacklogBytes() int {
 func (w *window) getLimit() int {
 	// On saturated processors, reading requests and writing responses wait as long again, outside the window.
 	budgetLatency := scaleDuration(w.getBudgetLatency(), max(0.5, w.usage.getProcessorHeadroom()))
-	latency := max(budgetLatency, w.getPipelineLatency()+w.getAllowance())
-	return w.getFixedBytes() + w.drain.getStartupBytes() + int(w.drain.getRate()*latency.Seconds())
+	latency := max(budgetLatency, w.getPipelineLatency()+w.allowance)
+	// A leader below its fair rate adds little to the node's queues. Its own rate would lower its window until it starved.
+	return w.getFixedBytes() + w.drain.getStartupBytes() + int(max(w.drain.getRate(), w.fairRate)*latency.Seconds())
 }
 
 // getPauseLimit lets a steady load that had room continue while no append commits. Only the next commit can show
@@ -162,6 +166,7 @@ func (w *window) recordCommit(now time.Duration, size int, latency time.Duration
 	w.step.recordCommit(now, latency, w.isSuddenRise(now, latency))
 	w.progressTime = now
 	if w.drain.finishSampleIfDue(now) {
+		w.allowance = w.computeAllowance()
 		allowedStall := w.getBudgetLatency() + w.getBaseLatency()
 		w.pacer.adjustToStalls(&w.drain, allowedStall, w.budget.Target, w.getFixedBytes())
 	}

@@ -103,3 +103,12 @@ func TestLargeBatchLeavesRoomForQuietAppends(t *testing.T) {
 	w.addBytes(0, largeBatchBytes)
 	require.True(t, w.hasOvertakingRoom())
 }
+
+func TestStarvedLeaderKeepsTheWindowOfItsFairRate(t *testing.T) {
+	t.Parallel()
+	w := newWindow()
+	w.budget, w.fairRate, w.drain.rate = load.DivideTarget(50*time.Millisecond), 14e6, 14e6
+	expectedLimit := w.getLimit()
+	w.drain.rate = 200e3
+	require.Equal(t, expectedLimit, w.getLimit())
+}

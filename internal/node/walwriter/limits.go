@@ -13,6 +13,9 @@ const walTargetSeconds = 4
 // full, and refuses the checkpoints that announce the deletions.
 const fullDiskFileCount = 4
 
+// busyPeriod is the time over which GetBusyShare is averaged.
+const busyPeriod = 400 * time.Millisecond
+
 // GetTargetBytes returns how far behind the end of the WAL a base may lie. Large producer tables
 // stretch it, so that bases stay a small part of what is written.
 func (w *Writer) GetTargetBytes() int64 {
@@ -71,6 +74,7 @@ func (w *Writer) SampleRates() {
 		w.byteRate.Update(w.Now(), w.position)
 	}
 	w.recentRate.UpdateOverSecond(w.Now(), w.position)
+	w.busyRate.UpdateOverPeriods(w.Now(), int64(w.busyTime), busyPeriod, busyPeriod)
 	w.omitted.uncountedRate.UpdateOverSecond(w.Now(), w.omitted.uncounted)
 }
 
@@ -103,6 +107,9 @@ func (w *Writer) GetSteadyRate() float64 { return w.byteRate.PerSecond }
 
 // GetRate returns the bytes per second, with entries counted as uncompressed.
 func (w *Writer) GetRate() float64 { return w.getPositionRate() + w.omitted.uncountedRate.PerSecond }
+
+// GetBusyShare returns the share of the recent time in which a write was at the disk.
+func (w *Writer) GetBusyShare() float64 { return w.busyRate.PerSecond / float64(time.Second) }
 
 func (w *Writer) getPositionRate() float64 { return max(w.byteRate.PerSecond, w.recentRate.PerSecond) }
 

@@ -50,6 +50,8 @@ type Writer struct {
 	stalledBytes   int64
 	byteRate       load.RateMeter
 	recentRate     load.RateMeter // follows a new load within a tick, whereas byteRate needs up to two seconds
+	busyTime       time.Duration  // of all writes, without their waits for the loop
+	busyRate       load.RateMeter
 	// allowedBytes is the size from which the log is a backlog. It follows a falling target only as the log shrinks.
 	allowedBytes int64
 	// peakSecondBytes follows getSecondBytes in the same way, or throttled appends would raise the backlog further.

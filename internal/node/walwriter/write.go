@@ -91,7 +91,7 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 		if err != nil && w.writeError == nil {
 			w.Logger.Error("WAL write failed; retrying", "error", err)
 		}
-		w.writeError, w.freeBytes = err, freeBytes
+		w.writeError, w.freeBytes, w.busyTime = err, freeBytes, w.busyTime+duration
 		switch {
 		case w.IsStopped():
 			w.isWriting = false
