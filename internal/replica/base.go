@@ -14,11 +14,11 @@ type BaseWriter interface {
 }
 
 // SaveBase writes everything that the WAL must keep for this replica, which supersedes its earlier records.
-// stateBytes is the size of the base without its batches and uncommitted entries.
+// stateBytes is about the size of the base without its batches and uncommitted entries, and always positive.
 func (r *Replica) SaveBase(writer BaseWriter) (stateBytes int) {
 	r.consensus.SaveHeldEntries()
 	r.encodeBase(writer.BeginBase(true))
-	return max(0, writer.EndBase()-r.CountUnsyncedBytes(math.MaxInt)-r.consensus.GetUncommittedBytes())
+	return max(1, writer.EndBase()-r.CountUnsyncedBytes(math.MaxInt)-r.consensus.GetUncommittedBytes())
 }
 
 // SaveSyncBase is SaveBase as if the store held every committed batch. It supersedes the earlier records only once
@@ -29,7 +29,7 @@ func (r *Replica) SaveSyncBase(writer BaseWriter) (stateBytes int) {
 	// the WAL for a lower offset, and a later replay that starts here lacks the batches in between.
 	r.consensus.SaveCommit()
 	r.encodeBaseWithoutBatches(writer.BeginBase(false))
-	return max(0, writer.EndBase()-r.consensus.GetUncommittedBytes())
+	return max(1, writer.EndBase()-r.consensus.GetUncommittedBytes())
 }
 
 // encodeBase writes the consensus state, and the committed batches and evicted producers that are not durable in
