@@ -46,6 +46,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [irrevocable-compaction](irrevocable-compaction.md): A committed compaction point cannot be cancelled.
 - [producer-tables](producer-tables.md): The memory of producer tables is bounded per node.
 - [producer-store](producer-store.md): Idle producers move to sorted files instead of being forgotten.
+- [several-data-directories](several-data-directories.md): One tree over several disks, and how a missing or older one is noticed.
 - [full-disks](full-disks.md): What a node with a full disk does, and how it gets space back.
 - [scrub](scrub.md): The scrubber keeps its position, and covers a node in a week.
 - [backup](backup.md): A backup is a checkpoint and blocks, as in a catch-up.

@@ -534,6 +534,10 @@ components:
       properties:
         catch_up:
           $ref: '#/components/schemas/CatchUp'
+        directories:
+          items:
+            $ref: '#/components/schemas/node.DirectoryStatus'
+          type: array
         disk_free_bytes:
           type: integer
         disk_total_bytes:
@@ -1357,6 +1361,10 @@ components:
       type: object
     iosched.Status:
       properties:
+        allowance:
+          type: number
+        latency_share:
+          type: number
         read_limit_bytes_per_second:
           type: number
         stall_count:
@@ -1442,6 +1450,21 @@ components:
           type: integer
         status:
           type: string
+      type: object
+    node.DirectoryStatus:
+      properties:
+        free_bytes:
+          type: integer
+        has_wal:
+          type: boolean
+        id:
+          type: string
+        path:
+          type: string
+        store_count:
+          type: integer
+        total_bytes:
+          type: integer
       type: object
     node.ExportedSettings:
       properties:
@@ -1596,6 +1619,10 @@ components:
           $ref: '#/components/schemas/node.Counters'
         deferred_flush:
           $ref: '#/components/schemas/node.Status'
+        directories:
+          items:
+            $ref: '#/components/schemas/node.DirectoryStatus'
+          type: array
         disk:
           $ref: '#/components/schemas/iosched.Status'
         disk_free_bytes:

@@ -205,7 +205,7 @@ func (c *clusterState) describeNodes(nodes []ids.Node) []api.Node {
 		result.IsAlive, result.Version, result.UptimeSeconds = true, report.Version, report.Uptime.Seconds()
 		result.IsReady, result.IsOverloaded, result.IsQuarantined = report.IsReady, report.IsOverloaded, report.IsQuarantined
 		result.ReplicaCount, result.InStepCount, result.LeaderCount = report.ReplicaCount, report.InStepCount, report.LeaderCount
-		result.DiskFreeBytes, result.DiskTotalBytes = report.DiskFreeBytes, report.DiskTotalBytes
+		result.DiskFreeBytes, result.DiskTotalBytes, result.Directories = report.DiskFreeBytes, report.DiskTotalBytes, report.Directories
 		result.CatchUp, result.Problems = getCatchUp(report), report.Problems
 		if report.DiskGrowthRate >= 1 {
 			result.SecondsUntilDiskFull = float64(report.DiskFreeBytes) / report.DiskGrowthRate

@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/node/diskspace"
 )
 
 // Node is a registered node. The fields from Version on are zero unless IsAlive is set.
@@ -30,6 +31,8 @@ type Node struct {
 	SecondsUntilDiskFull float64  `json:"seconds_until_disk_full"` // 0 if usage is not growing
 	CatchUp              CatchUp  `json:"catch_up"`
 	Problems             []string `json:"problems,omitempty"`
+	// Directories is empty unless the node has several.
+	Directories []diskspace.DirectoryStatus `json:"directories,omitempty"`
 }
 
 // Nodes lists nodes by ID.

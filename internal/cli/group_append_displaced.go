@@ -19,10 +19,8 @@ import (
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
-	"pacelog/internal/node/recovery"
 	"pacelog/internal/raft"
 	"pacelog/internal/retry"
-	"pacelog/internal/storage/vfs"
 )
 
 // Each displaced record is appended by its own named producer, which is a hash of the record with its originHeader. Every
@@ -75,7 +73,7 @@ The records of Kafka transactions are omitted and counted, because they may be a
 GROUP is TOPIC:NUMBER. ` + displacedDirectoryHelp,
 		Example: "  pacelog group append-displaced telemetry:17 /var/lib/pacelog/displaced/19-0-export",
 	}, func(s *session, arguments []string) error {
-		displaced, err := recovery.OpenDisplaced(vfs.NewOS(), arguments[1], ids.Group(*groupID))
+		displaced, err := openDisplaced(arguments[1], *groupID)
 		if err != nil {
 			return err
 		}

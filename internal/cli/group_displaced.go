@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"errors"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -11,12 +12,26 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/recovery"
 	"pacelog/internal/storage/vfs"
 )
 
 const displacedDirectoryHelp = `DIRECTORY is a subdirectory of displaced/ in a node's data directory, as the status names it. With --group-id, it can
 also be a data-* directory that no running node uses.`
+
+// openDisplaced includes the parts of directory that are in the node's other data directories.
+func openDisplaced(directory string, groupID uint64) (*recovery.Displaced, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	files, directory, err := datadir.OpenForReading(vfs.NewOS(), directory)
+	if err != nil {
+		return nil, err
+	}
+	return recovery.OpenDisplaced(files, directory, ids.Group(groupID))
+}
 
 func addGroupIDFlag(command *cobra.Command) *uint64 {
 	return command.Flags().Uint64("group-id", 0, "`ID` of the group to read from a data-* directory, as 'group describe' shows it")
@@ -34,7 +49,7 @@ A directory whose name does not end with -export holds a whole replica, whose fi
 	}
 	groupID := addGroupIDFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		displaced, err := recovery.OpenDisplaced(vfs.NewOS(), arguments[0], ids.Group(*groupID))
+		displaced, err := openDisplaced(arguments[0], *groupID)
 		if err != nil {
 			return err
 		}

@@ -40,6 +40,19 @@ func renderNodes(w io.Writer, list *api.Nodes) {
 		}
 		writeRow(w, node.ID, node.Rack, describeNodeState(node), node.PlacedCount, leaderCount, node.KafkaAddress, node.HTTPAddress, uptime, version)
 	}
+	if slices.ContainsFunc(list.Nodes, func(node api.Node) bool { return len(node.Directories) > 0 }) {
+		fmt.Fprintln(w)
+		writeRow(w, "NODE", "DIRECTORY", "PATH", "FREE", "SIZE", "WRITTEN BY")
+	}
+	for _, node := range list.Nodes {
+		for _, directory := range node.Directories {
+			writers := formatCount(directory.StoreCount, "replica")
+			if directory.HasWAL {
+				writers += ", WAL"
+			}
+			writeRow(w, node.ID, directory.ID, directory.Path, formatBytes(directory.FreeBytes), formatBytes(directory.TotalBytes), writers)
+		}
+	}
 }
 
 func describeNodeState(node api.Node) string {

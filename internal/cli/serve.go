@@ -41,10 +41,12 @@ SIGTERM transfers leadership to other nodes, then exits with code 0.`,
   pacelog serve --config /etc/pacelog/pacelog.yaml`,
 		Args: requireArguments(),
 	}
+	var dataDirectories []string
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.Var((*nodeID)(&config.NodeID), "node-id", "unique `number` of this node, from 0 to 65535 (required)")
-	flags.StringVar(&config.DataDirectory, "data-dir", "", "existing `directory` for this node's data (required)")
+	flags.StringArrayVar(&dataDirectories, "data-dir", nil, "existing `directory` for this node's data (required); repeat it for each disk")
+	flags.StringSliceVar(&config.AbandonedDirectories, "abandon-data-dir", nil, "`IDs` of missing data directories to give up; the node then rebuilds its replicas")
 	flags.StringVar(&config.Rack, "rack", "", "`name` of the failure domain; replicas are spread over racks")
 	flags.StringSliceVar(&config.Seeds, "seeds", nil, "advertised peer `addresses` of a few nodes, the same on every node (default: this node alone)")
 	flags.Var((*clusterID)(&config.Cluster), "cluster-id", "`ID` that 'cluster init' printed; the node then joins no other cluster and never founds one")
@@ -91,6 +93,7 @@ SIGTERM transfers leadership to other nodes, then exits with code 0.`,
 		if memoryLimit == 0 && flags.Changed("memory-limit") {
 			return errors.New("--memory-limit is 0; give a size such as 512MiB")
 		}
+		config.DataDirectory, config.OtherDataDirectories = dataDirectories[0], dataDirectories[1:]
 		config.MemoryLimitBytes = int64(memoryLimit)
 		config.Seeds = splitList(config.Seeds)
 		var err error

@@ -194,8 +194,12 @@ func (s metricSink) addCatchUp(report *node.Report) {
 }
 
 func (s metricSink) addDisk(report *node.Report) {
-	s.addGauge("disk_free_bytes", "Free space of the data directory's file system.", float64(report.DiskFreeBytes))
-	s.addGauge("disk_size_bytes", "Size of the data directory's file system.", float64(report.DiskTotalBytes))
+	s.addGauge("disk_free_bytes", "Free space of the data directories' file systems.", float64(report.DiskFreeBytes))
+	s.addGauge("disk_size_bytes", "Size of the data directories' file systems.", float64(report.DiskTotalBytes))
+	for _, directory := range report.Directories {
+		s.addGauge("directory_free_bytes", "Free space of one of several data directories.", float64(directory.FreeBytes), "directory", directory.ID)
+		s.addGauge("directory_size_bytes", "Size of one of several data directories.", float64(directory.TotalBytes), "directory", directory.ID)
+	}
 	s.addGauge("wal_bytes", "WAL bytes that a restart would replay.", float64(report.WALBytes))
 	s.addGauge("wal_retained_bytes", "Older WAL files that are kept for a deferred flush.", float64(report.DeferredFlush.RetainedBytes))
 	s.addGauge("deferred_flush_bytes", "Batches that are read from those files.", float64(report.DeferredFlush.ReferencedBytes))

@@ -10,6 +10,7 @@ import (
 	"pacelog/internal/node/compactor"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/deferral"
+	"pacelog/internal/node/devices"
 	"pacelog/internal/node/diskcosts"
 	"pacelog/internal/node/diskspace"
 	"pacelog/internal/node/flush"
@@ -37,15 +38,13 @@ import (
 	"pacelog/internal/node/stores"
 	"pacelog/internal/node/transactions"
 	"pacelog/internal/node/walwriter"
-	"pacelog/internal/storage/iosched"
-	"pacelog/internal/storage/vfs"
 	"pacelog/internal/version"
 )
 
 // components are the parts of a node, in the order in which their packages may import each other.
 type components struct {
 	process   *process.Context
-	scheduler *iosched.Scheduler
+	scheduler *devices.Schedulers
 	catchUp   *catchup.Engine
 
 	directory datadir.Directory
@@ -64,7 +63,8 @@ type components struct {
 	deferral  deferral.Manager
 	compactor compactor.Runner
 	scrubber  scrub.Scrubber
-	costs     diskcosts.Keeper
+	costs     []diskcosts.Keeper // one per data directory
+	prober    devices.Prober
 	backfill  backfill.Coordinator
 	producers producers.Manager
 	health    health.Monitor
@@ -85,8 +85,9 @@ type components struct {
 	transactions transactions.Service
 }
 
-// connectComponents gives each component its dependencies. No Init calls another component.
-func (n *Node) connectComponents(config Config, environment Environment) {
+// connectComponents gives each component its dependencies. No Init calls another component. Those that touch no store get
+// environment.FS, so that they do not wait for the other disks.
+func (n *Node) connectComponents(config Config, environment Environment, disks *datadir.Disks) {
 	n.events = events{n}
 	n.process = process.NewContext(config, environment.Loop, environment.Random, environment.Logger)
 	n.process.Limits.Segments.AllowsColumnar = func() bool { return true }
@@ -95,20 +96,23 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		environment.Logger.Error("stored a block with zstd because its columnar form failed verification", "error", err)
 	}
 	n.process.Limits.Segments.GetWALDirectory = n.directory.GetWALDirectory
-	n.scheduler = iosched.New(environment.Loop)
-	n.catchUp = catchup.NewEngine(environment.Loop, &n.backfill, n.scheduler, environment.Logger,
+	n.scheduler = devices.NewSchedulers(environment.Loop, len(disks.Members))
+	n.catchUp = catchup.NewEngine(environment.Loop, &n.backfill, n.scheduler.Scheduler, environment.Logger,
 		config.Experiments.CatchUp)
 
 	n.producers.Init(n.process, producers.Dependencies{
-		FS: environment.FS, Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk,
+		FS: disks.FS, Scheduler: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk,
 		Peers: &n.peers, Calls: &n.calls, Groups: &n.groups, Rollback: &n.rollback, Stores: &n.stores,
 		Metadata: &n.metadata, CatchUp: n.catchUp,
 	})
 	n.rounds.Init(n.process, rounds.Dependencies{Directory: &n.directory, Peers: &n.peers})
 	n.calls.Init(n.process, rpc.Dependencies{Peers: &n.peers})
-	n.directory.Init(n.process, datadir.Dependencies{FS: environment.FS, Network: environment.Network, Events: n.events})
+	n.directory.Init(n.process, datadir.Dependencies{Disks: disks, Network: environment.Network, Events: n.events})
 	n.wal.Init(n.process, walwriter.Dependencies{CatchUp: n.catchUp, Scheduler: n.scheduler, Events: n.events})
-	n.disk.Init(n.process, diskspace.Dependencies{FS: environment.FS, WAL: &n.wal, CatchUp: n.catchUp})
+	n.disk.Init(n.process, diskspace.Dependencies{Disks: disks, WAL: &n.wal, CatchUp: n.catchUp, Stores: &n.stores})
+	n.prober.Init(n.process, devices.Dependencies{
+		Schedulers: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk, Events: n.events,
+	})
 	n.peers.Init(n.process, peers.Dependencies{
 		CatchUp: n.catchUp, Network: environment.Network, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk,
 		Rollback: &n.rollback, Producers: &n.producers, Health: &n.health, Metadata: &n.metadata, Routes: &n.routes,
@@ -130,12 +134,12 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Routes: &n.routes, Metadata: &n.metadata, Network: environment.Network,
 	})
 	n.stores.Init(n.process, stores.Dependencies{
-		FS: vfs.NewSplitFS(environment.FS, n.scheduler.GetMaxOperationBytes), Scheduler: n.scheduler,
+		Disks: disks, Schedulers: n.scheduler.ListSchedulers(),
 		Directory: &n.directory, WAL: &n.wal, Disk: &n.disk, Routes: &n.routes, Events: n.events,
 		Calls: &n.calls, Groups: &n.groups,
 	})
 	n.flusher.Init(n.process, flush.Dependencies{
-		Scheduler: n.scheduler, WAL: &n.wal, Disk: &n.disk, Stores: &n.stores, Health: &n.health,
+		WAL: &n.wal, Disk: &n.disk, Stores: &n.stores, Health: &n.health,
 	})
 	n.deferral.Init(n.process, deferral.Dependencies{
 		CatchUp: n.catchUp,
@@ -147,9 +151,13 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Scheduler: n.scheduler, Disk: &n.disk, Stores: &n.stores, Flusher: &n.flusher, Backfill: &n.backfill,
 		Health: &n.health, Peers: &n.peers, Deferral: &n.deferral,
 	})
-	n.costs.Init(n.process, diskcosts.Dependencies{
-		FS: environment.FS, Scheduler: n.scheduler, Directory: &n.directory, Disk: &n.disk, Events: n.events,
-	})
+	n.costs = make([]diskcosts.Keeper, len(disks.Members))
+	for disk, scheduler := range n.scheduler.ListSchedulers() {
+		n.costs[disk].Init(n.process, diskcosts.Dependencies{
+			FS: environment.FS, FileSuffix: disks.GetFileSuffix(disk), Scheduler: scheduler, Directory: &n.directory,
+			Disk: &n.disk, Events: n.events,
+		})
+	}
 	n.scrubber.Init(n.process, scrub.Dependencies{
 		CatchUp: n.catchUp, FS: environment.FS, Directory: &n.directory, Disk: &n.disk, Groups: &n.groups,
 		Stores: &n.stores,
@@ -214,7 +222,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Metadata: &n.metadata, Disk: &n.disk, CatchUp: n.catchUp, Backfill: &n.backfill, Calls: &n.calls, Routes: &n.routes,
 	})
 	n.recovery.Init(n.process, recovery.Dependencies{
-		FS: environment.FS, Directory: &n.directory, WAL: &n.wal, Calls: &n.calls, Groups: &n.groups,
+		FS: disks.FS, Directory: &n.directory, WAL: &n.wal, Calls: &n.calls, Groups: &n.groups,
 		Routes: &n.routes, Rollback: &n.rollback, Stores: &n.stores, Producers: &n.producers, Access: &n.access,
 		Metadata: &n.metadata, Replicas: &n.replicas, Status: &n.status, Deferral: &n.deferral, Reuse: &n.reuse,
 		Peers: &n.peers, Events: n.events,
@@ -224,7 +232,7 @@ func (n *Node) connectComponents(config Config, environment Environment) {
 		Producers: &n.producers, Access: &n.access, Appends: &n.appends, Reads: &n.reads, Metadata: &n.metadata,
 	})
 	n.reuse.Init(n.process, reuse.Dependencies{
-		FS: environment.FS, CatchUp: n.catchUp, Scheduler: n.scheduler, Directory: &n.directory, Disk: &n.disk,
+		FS: disks.FS, CatchUp: n.catchUp, Scheduler: n.scheduler, Directory: &n.directory, Disk: &n.disk,
 		Calls: &n.calls, Groups: &n.groups, Stores: &n.stores, Backfill: &n.backfill, Metadata: &n.metadata,
 		Recovery: &n.recovery,
 	})

@@ -1,11 +1,14 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/diskcosts"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/metadata"
 	"pacelog/internal/node/peers"
@@ -133,13 +136,15 @@ func (n events) HandleGapsFilled(g *group.Group) { n.reads.WakeReaders(g) }
 // FinishStop completes Stop once no file is in use.
 func (n events) FinishStop() {
 	if n.onStopped == nil || n.wal.IsWriting() || n.wal.IsExtending() || n.stores.GetOpenStoreCount() > 0 ||
-		n.directory.IsUpdatingIdentity() || n.costs.IsActive() {
+		n.directory.IsUpdatingIdentity() || n.prober.IsActive() ||
+		slices.ContainsFunc(n.costs, func(keeper diskcosts.Keeper) bool { return keeper.IsActive() }) {
 		return
 	}
 	done := n.onStopped
 	n.onStopped = nil
 	var err error
-	n.process.Loop.Go(func() { err = n.wal.CloseLog() }, func() { done(err) })
+	runFinalProbe := n.prober.NewFinalProbe()
+	n.process.Loop.Go(func() { err = errors.Join(runFinalProbe(), n.wal.CloseLog()) }, func() { done(err) })
 }
 
 // HaltWithError stops a running node by itself; see WatchFailure.

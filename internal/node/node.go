@@ -11,6 +11,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/loop"
+	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/process"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/transport"
@@ -43,7 +44,12 @@ func Open(config Config, environment Environment) (*Node, error) {
 		return nil, fmt.Errorf("node ID %d is outside 0 to %d", config.ID, ids.MaxNode)
 	}
 	n := &Node{failed: make(chan struct{}), producerScan: process.Scan{Phase: 2}}
-	n.connectComponents(config, environment)
+	disks, err := datadir.OpenDisks(&config, environment.FS, environment.Random, environment.Logger)
+	if err != nil {
+		return nil, err
+	}
+	config.DataDirectory = disks.Members[0].Path
+	n.connectComponents(config, environment, disks)
 	if err := n.recoverState(); err != nil {
 		return nil, err
 	}
@@ -60,6 +66,7 @@ func (n *Node) recoverState() error {
 		return errors.Join(err, n.wal.CloseLog())
 	}
 	n.directory.PublishIdentity()
+	n.disk.MeasureDisks()
 	n.process.ClearCachedTime()
 	return nil
 }

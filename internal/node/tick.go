@@ -61,7 +61,10 @@ func (n *Node) tick() {
 	n.loads.TickLoads()
 	n.metadata.TickCommands()
 	n.disk.PollDisk()
-	n.costs.TickCosts()
+	n.prober.TickProbes()
+	for disk := range n.costs {
+		n.costs[disk].TickCosts()
+	}
 	n.replicas.TickMaintenance()
 	n.deferral.TickDeferral()
 	n.stores.DeleteNextFile()

@@ -35,6 +35,8 @@ type Config struct {
 	NodeID                 ids.Node
 	Rack                   string
 	DataDirectory          string
+	OtherDataDirectories   []string
+	AbandonedDirectories   []string    // IDs
 	Seeds                  []string    // empty means this node alone
 	Cluster                ids.Cluster // 0 permits any
 	KafkaAddress           string

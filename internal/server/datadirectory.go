@@ -1,10 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -25,4 +28,63 @@ func lockDataDirectory(path string) (*os.File, error) {
 		return nil, fmt.Errorf("--data-dir %q is not writable by user ID %d: %w", path, os.Geteuid(), err)
 	}
 	return directory, nil
+}
+
+// lockDataDirectories locks all of config's, and returns the ID of each one's file system. With several, it makes their
+// paths absolute, because the node stores them.
+func lockDataDirectories(config *Config) (fileSystemIDs map[string]uint64, unlock func(), err error) {
+	var locks []*os.File
+	unlockAll := func() {
+		for _, lock := range locks {
+			lock.Close()
+		}
+	}
+	if len(config.OtherDataDirectories) > 0 {
+		paths, err := resolveDataDirectories(config.listDataDirectories())
+		if err != nil {
+			return nil, nil, err
+		}
+		config.DataDirectory, config.OtherDataDirectories = paths[0], paths[1:]
+	}
+	fileSystemIDs = map[string]uint64{}
+	for _, path := range config.listDataDirectories() {
+		lock, err := lockDataDirectory(path)
+		var status unix.Stat_t
+		if err == nil {
+			locks, err = append(locks, lock), unix.Fstat(int(lock.Fd()), &status)
+		}
+		if err != nil {
+			unlockAll()
+			return nil, nil, err
+		}
+		fileSystemIDs[path] = uint64(status.Dev) //nolint:unconvert // Dev is an int32 on macOS
+	}
+	return fileSystemIDs, unlockAll, nil
+}
+
+// resolveDataDirectories returns the absolute paths. It leaves a missing directory to lockDataDirectory.
+func resolveDataDirectories(paths []string) (absolutePaths []string, err error) {
+	var realPaths []string
+	for _, path := range paths {
+		if path == "" {
+			return nil, errors.New("--data-dir is empty")
+		}
+		absolutePath, err := filepath.Abs(path)
+		if err != nil {
+			return nil, fmt.Errorf("--data-dir %q: %w", path, err)
+		}
+		realPath, _ := filepath.EvalSymlinks(absolutePath)
+		realPath = strings.TrimSuffix(cmp.Or(realPath, absolutePath), "/") + "/"
+		for index, earlier := range realPaths {
+			if strings.HasPrefix(realPath, earlier) || strings.HasPrefix(earlier, realPath) {
+				return nil, fmt.Errorf("--data-dir %q and %q are the same directory, or one contains the other", paths[index], path)
+			}
+		}
+		absolutePaths, realPaths = append(absolutePaths, absolutePath), append(realPaths, realPath)
+	}
+	return absolutePaths, nil
+}
+
+func (c *Config) listDataDirectories() []string {
+	return append([]string{c.DataDirectory}, c.OtherDataDirectories...)
 }

@@ -37,11 +37,12 @@ const (
 )
 
 type server struct {
-	config       Config
-	dependencies Dependencies
-	certificates *auth.Certificates  // nil without TLS
-	tokens       *auth.TokenVerifier // nil without an issuer
-	auditLog     *audit.Log
+	fileSystemIDs map[string]uint64 // by data directory
+	config        Config
+	dependencies  Dependencies
+	certificates  *auth.Certificates  // nil without TLS
+	tokens        *auth.TokenVerifier // nil without an issuer
+	auditLog      *audit.Log
 }
 
 // Run serves until ctx is done, then transfers leadership away and returns nil. It sets the process's
@@ -70,11 +71,12 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) error {
 	if err := s.loadTokenVerifier(); err != nil {
 		return err
 	}
-	lock, err := lockDataDirectory(config.DataDirectory)
+	fileSystemIDs, unlock, err := lockDataDirectories(&s.config)
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer unlock()
+	s.fileSystemIDs = fileSystemIDs
 	closeAuditLog, err := s.openAuditLog()
 	if err != nil {
 		return err
@@ -114,6 +116,7 @@ func (s *server) runNode(ctx context.Context) error {
 	}
 	n, err := node.Open(node.Config{
 		ID: config.NodeID, Rack: config.Rack, DataDirectory: config.DataDirectory, Seeds: seeds, Cluster: config.Cluster,
+		OtherDataDirectories: config.OtherDataDirectories, AbandonedDirectories: config.AbandonedDirectories, FileSystemIDs: s.fileSystemIDs,
 		PeerAddress: config.AdvertisedPeerAddress, KafkaAddress: config.AdvertisedKafkaAddress, HTTPAddress: config.AdvertisedHTTPAddress,
 		MemoryLimitBytes: config.MemoryLimitBytes, Version: version.Get(), Experiments: s.dependencies.Experiments,
 		HasAuthentication: s.certificates != nil, ExternalKafkaAddress: config.AdvertisedExternalKafkaAddress,
@@ -223,7 +226,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	adminService.SetAuditLog(s.auditLog)
 	adminService.SetCredentialSources(s.certificates, s.tokens)
 	kafkaServer.SetClusterAdmin(adminService)
-	go watchStorage(ctx, s.config.DataDirectory, logger, adminService.SetStorageWarnings)
+	go watchStorage(ctx, s.config.listDataDirectories(), logger, adminService.SetStorageWarnings)
 	adminService.PublishKafkaListener(s.config.describeKafkaListener())
 	httpConfig.Admin, httpConfig.ListConsumerGroups = adminService, adminService.ListLocalConsumerGroups
 	httpServer := httpapi.New(httpConfig)

@@ -29,6 +29,7 @@ func TestRunRefusesBadSettingsBeforeItBindsOrWrites(t *testing.T) {
 		"set --advertise-kafka-addr":              func(c *Config) { c.KafkaAddress, c.IsInsecure = "0.0.0.0:9092", true },
 		`--advertise-peer-addr "[::]:1" is not`:   func(c *Config) { c.AdvertisedPeerAddress = "[::]:1" },
 		"--insecure and --tls-dir":                func(c *Config) { c.IsInsecure, c.TLSDirectory = true, c.DataDirectory },
+		"or one contains the other":               func(c *Config) { c.OtherDataDirectories = []string{c.DataDirectory + "/."} },
 		"--tls-dir: ":                             func(c *Config) { c.TLSDirectory = c.DataDirectory },
 		"missing\" does not exist; mount its vol": func(c *Config) { c.DataDirectory = filepath.Join(c.DataDirectory, "missing") },
 	} {

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"pacelog/internal/retry"
@@ -10,13 +11,17 @@ import (
 
 const storageCheckInterval = 10 * time.Second
 
-// watchStorage publishes the warnings about dataDirectory until ctx is done, so that no report waits for the disk.
-func watchStorage(ctx context.Context, dataDirectory string, logger *slog.Logger, publish func([]string)) {
+// watchStorage publishes the warnings about dataDirectories until ctx is done, so that no report waits for the disk.
+func watchStorage(ctx context.Context, dataDirectories []string, logger *slog.Logger, publish func([]string)) {
+	warningsByDirectory := make([][]string, len(dataDirectories))
 	for isRunning := true; isRunning; isRunning = retry.Sleep(ctx, storageCheckInterval) {
-		if warnings, err := checkStorage(dataDirectory); err != nil {
-			logger.Warn("cannot inspect the file system of --data-dir", "error", err)
-		} else {
-			publish(warnings)
+		for index, directory := range dataDirectories {
+			if warnings, err := checkStorage(directory); err != nil {
+				logger.Warn("cannot inspect the file system of --data-dir", "error", err)
+			} else {
+				warningsByDirectory[index] = warnings
+			}
 		}
+		publish(slices.Compact(slices.Sorted(slices.Values(slices.Concat(warningsByDirectory...)))))
 	}
 }

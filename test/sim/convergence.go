@@ -133,8 +133,8 @@ func (s *server) findUnfinishedWork() (problem string) {
 		return "has not registered its incarnation"
 	}
 	// A directory per replica, and a WAL, in the directory of the current incarnation.
-	expectedPrefixes := []string{"/identity"}
-	for _, name := range []string{"device", "identity", "marker-", "scrub", "wal/"} {
+	expectedPrefixes := []string{"/identity", "/director"}
+	for _, name := range []string{"device", "identity", "marker-", "position-", "scrub", "wal/", "witness-"} {
 		expectedPrefixes = append(expectedPrefixes, fmt.Sprintf("/data-%016x/%s", s.getIncarnation(), name))
 	}
 	p.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
@@ -147,7 +147,7 @@ func (s *server) findUnfinishedWork() (problem string) {
 		}
 	})
 	for _, file := range s.disk.ListFiles() {
-		if !slices.ContainsFunc(expectedPrefixes, func(prefix string) bool { return strings.HasPrefix(file.Path, prefix) }) {
+		if !slices.ContainsFunc(expectedPrefixes, func(prefix string) bool { return strings.HasPrefix(getLogicalPath(file.Path), prefix) }) {
 			return "keeps the unused file " + file.Path
 		}
 	}

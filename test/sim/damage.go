@@ -39,12 +39,13 @@ func newDamage() damage {
 
 // parseStore returns zero for each part that path does not name.
 func parseStore(path string) (parsed store) {
-	_, _ = fmt.Sscanf(path, "/data-%x/groups/%d-", &parsed.incarnation, &parsed.group) // stops at the first missing part
+	_, _ = fmt.Sscanf(getLogicalPath(path), "/data-%x/groups/%d-", &parsed.incarnation, &parsed.group) // stops at the first missing part
 	return parsed
 }
 
 // recordFileDamage precedes damage to the file at path.
 func (s *server) recordFileDamage(path string) {
+	path = getLogicalPath(path)
 	switch damaged := parseStore(path); {
 	case damaged.group != 0:
 		path = strings.Replace(path, ".tmp", ".seg", 1) // a compaction renames its output
@@ -93,7 +94,7 @@ func (d *damage) explainsDroppedRange(record *slog.Record) bool {
 	record.Attrs(func(attribute slog.Attr) bool {
 		switch attribute.Key {
 		case "file":
-			dropped.Path = attribute.Value.String()
+			dropped.Path = getLogicalPath(attribute.Value.String())
 		case "offsets":
 			dropped.Range, _ = attribute.Value.Any().(segment.Range)
 		}

@@ -126,6 +126,7 @@ func (c *cluster) unmountVolume() {
 func (s *server) replaceDisk(disk *memfs.FS) {
 	s.recordDiskLoss()
 	s.disk = disk
+	s.disk.AddMountPoints(s.config.OtherDataDirectories)
 }
 
 // awaitRepair ends all excuses for lost data. The first convergence reads every segment, and the restart

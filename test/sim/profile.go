@@ -50,6 +50,8 @@ type profile struct {
 	transactionDelayRate float64
 	// forcesShards makes the nodes use their shards as under a heavy load.
 	forcesShards bool
+	// hasSeveralDirectories gives the servers one, two and three data directories in turn.
+	hasSeveralDirectories bool
 	// usesThreads runs shards on goroutines, for the race detector. The run is then not deterministic.
 	usesThreads bool
 	// initialClusterVersion selects the formats that the nodes write until the upgrade is finalized. 0 is the newest.
@@ -127,6 +129,9 @@ func drawProfile(random *rand.Rand) profile {
 	p.balancesEagerly = random.IntN(4) == 0
 	p.transactionalIDCount, p.transactionDelayRate = drawElement(random, 0, 0, 0, 0, 1, 3), drawElement(random, 0, 0.03, 0.15)
 	p.forcesShards = p.batchDelay > 0
+	if p.hasSeveralDirectories = p.duration%(4*time.Second) == 0; p.hasSeveralDirectories {
+		p.faults = append(p.faults, drawSubset(random, listDirectoryFaults(!p.allowsSmallGroups))...)
+	}
 	// In a smaller cluster, nearly all nodes share a group.
 	if p.nodeCount >= 5 && p.topicCount == 1 {
 		p.minSparseHeartbeatInterval = 4 * time.Second

@@ -39,6 +39,7 @@ type server struct {
 	uplink            uplink
 	extraBatchDelay   time.Duration
 
+	fullDirectory  string // see serverFS
 	diskUsage      vfs.Usage
 	diskIdleTime   time.Duration
 	extraDiskDelay time.Duration
@@ -111,6 +112,9 @@ func (c *cluster) addServer() *server {
 	for seed := range ids.Node(c.profile.seedCount) {
 		s.config.Seeds = append(s.config.Seeds, formatAddress(seed+1, "peer"))
 	}
+	for c.profile.hasSeveralDirectories && len(s.listDirectories()) <= int(id)%3 {
+		s.addDirectory()
+	}
 	c.servers = append(c.servers, s)
 	s.start()
 	return s
@@ -138,7 +142,7 @@ func (s *server) start() {
 	p.drawShards(rand.New(rand.NewPCG(seed, 1)))
 	var err error
 	p.node, err = node.Open(s.config, node.Environment{
-		Loop: p.loop, FS: s.disk, Network: p.endpoint, Random: rand.New(rand.NewPCG(seed, 0)), Logger: slog.New(&logHandler{server: s}),
+		Loop: p.loop, FS: serverFS{s.disk, s}, Network: p.endpoint, Random: rand.New(rand.NewPCG(seed, 0)), Logger: slog.New(&logHandler{server: s}),
 	})
 	s.diskUsage = s.disk.GetUsage()
 	s.process = p

@@ -15,7 +15,7 @@ import (
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
 	CatchUp   CatchUp
-	Scheduler *iosched.Scheduler
+	Scheduler Scheduler
 	Disk      Disk
 	Peers     Peers
 	Groups    Groups
@@ -34,6 +34,11 @@ type CatchUp interface {
 	GetProgress(group ids.Group) *catchup.Progress
 	HandleTick(current load.Load)
 	IsReceiving() bool
+}
+
+// Scheduler is implemented by devices.Schedulers.
+type Scheduler interface {
+	SetPressure(class iosched.Class, pressure float64)
 }
 
 // Disk is implemented by diskspace.Monitor.
@@ -67,6 +72,7 @@ type Rollback interface {
 // Stores is implemented by stores.Manager.
 type Stores interface {
 	AcquireStore(g *group.Group) *segment.Store
+	GetScheduler(g *group.Group, class iosched.Class) *iosched.Scheduler
 	HasOpenStore(g *group.Group) bool
 	ReleaseStore(g *group.Group)
 }

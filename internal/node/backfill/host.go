@@ -61,8 +61,8 @@ func (b *backfillReplica) AcquireStore() *segment.Store {
 
 func (b *backfillReplica) ReleaseStore() { b.coordinator.Stores.ReleaseStore(b.Group) }
 
-func (b *backfillReplica) GetScheduler(iosched.Class) *iosched.Scheduler {
-	return b.coordinator.Scheduler
+func (b *backfillReplica) GetScheduler(class iosched.Class) *iosched.Scheduler {
+	return b.coordinator.Stores.GetScheduler(b.Group, class)
 }
 
 func (b *backfillReplica) GetGaps() []segment.Range {

@@ -1,12 +1,8 @@
 package datadir
 
-import (
-	"pacelog/internal/storage/vfs"
-)
-
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
-	FS      vfs.FS
+	Disks   *Disks
 	Network Network
 	Events  Events
 }

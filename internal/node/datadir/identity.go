@@ -35,19 +35,31 @@ type Identity struct {
 	Fence *Fence `json:"fence,omitempty"`
 	// PreparedRecoveries are the IDs that may extend Lineage without fencing this incarnation.
 	PreparedRecoveries []string `json:"prepared_recoveries,omitempty"`
+	// HasSeveralDirectories gives the file severalDirectoriesVersion.
+	HasSeveralDirectories bool `json:"has_several_directories,omitempty"`
 }
 
+// severalDirectoriesVersion is a version of a small file that the releases with only one data directory refuse.
+const severalDirectoriesVersion = 2
+
 func (d *Directory) ReadIdentity(directory string) (Identity, error) {
+	if directory == d.Config.DataDirectory { // the secondaries' copies may be outdated
+		return readIdentity(d.Disks.Physical, directory, d.GetMaxClusterVersion())
+	}
+	return readIdentity(d.FS, directory, d.GetMaxClusterVersion())
+}
+
+func readIdentity(files vfs.FS, directory string, maxFormat version.Cluster) (Identity, error) {
 	var stored Identity
-	content, err := vfs.ReadSmallFile(d.FS, path.Join(directory, IdentityFileName))
+	content, err := vfs.ReadVersionedFile(files, path.Join(directory, IdentityFileName), severalDirectoriesVersion)
 	if err != nil {
 		return stored, err
 	}
 	// A newer format may have changed the other fields, so it explains a decoding error.
 	err = json.Unmarshal(content, &stored)
-	if stored.Format > d.GetMaxClusterVersion() {
+	if stored.Format > maxFormat {
 		err = fmt.Errorf("%w: version %d, supported %d; run the newer build again",
-			vfs.ErrNewerFormat, stored.Format, d.GetMaxClusterVersion())
+			vfs.ErrNewerFormat, stored.Format, maxFormat)
 	}
 	return stored, err
 }
@@ -57,11 +69,15 @@ func (d *Directory) writeIdentity(stored Identity) error {
 	if err != nil {
 		return err
 	}
-	if err := vfs.WriteSmallFile(d.FS, path.Join(d.GetIncarnationDirectory(stored.Incarnation), IdentityFileName),
-		content); err != nil {
+	file := vfs.SmallFile{Path: path.Join(d.GetIncarnationDirectory(stored.Incarnation), IdentityFileName), Content: content}
+	if stored.HasSeveralDirectories {
+		file.Version = severalDirectoriesVersion
+	}
+	if err := d.writeCopies(file); err != nil {
 		return err
 	}
-	return vfs.WriteSmallFile(d.FS, path.Join(d.Config.DataDirectory, IdentityFileName), content)
+	file.Path = path.Join(d.Config.DataDirectory, IdentityFileName)
+	return d.writeCopies(file)
 }
 
 type identityUpdate struct {

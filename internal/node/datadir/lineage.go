@@ -91,7 +91,7 @@ func (d *Directory) fenceIncarnations() error {
 	content, _ := json.Marshal(d.identity.Fence) // plain data
 	directories, err := d.ListQuarantined(Identity{Bootstrap: d.identity.Bootstrap})
 	for _, directory := range directories {
-		err = errors.Join(err, vfs.WriteSmallFile(d.FS, path.Join(directory, fenceFileName), content))
+		err = errors.Join(err, d.writeCopies(vfs.SmallFile{Path: path.Join(directory, fenceFileName), Content: content}))
 	}
 	d.identity.Fence = nil
 	return err

@@ -7,6 +7,7 @@ import (
 	"path"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/node/process"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/wal"
 	"pacelog/internal/version"
@@ -45,6 +46,17 @@ func (d *Directory) hasBadIdentityPage() bool {
 	return err == nil && len(directories) > 0 && vfs.IsBadSector(newRead(d.Config.DataDirectory), newRead(directories[0]))
 }
 
+func checkOwner(config *process.Config, directory string, stored Identity) error {
+	if stored.Node != config.ID {
+		return fmt.Errorf("data directory %s belongs to node %d, not node %d", directory, stored.Node, config.ID)
+	}
+	if config.Cluster != 0 && stored.Cluster != 0 && stored.Cluster != config.Cluster {
+		return fmt.Errorf("data directory %s belongs to cluster %016x, not to cluster-id %016x",
+			directory, uint64(stored.Cluster), uint64(config.Cluster))
+	}
+	return nil
+}
+
 // RecoverDataDirectory loads the identity and calls replayWAL. Without an identity, or after vfs.ErrDamaged from
 // replayWAL, it first creates a new incarnation, in whose directory it calls createMarker.
 func (d *Directory) RecoverDataDirectory(createMarker func(directory string) error, replayWAL func() error) error {
@@ -52,13 +64,8 @@ func (d *Directory) RecoverDataDirectory(createMarker func(directory string) err
 	if d.identity, err = d.loadIdentity(); err != nil {
 		return fmt.Errorf("read data directory %s: %w", d.Config.DataDirectory, err)
 	}
-	if d.identity.Node != d.Config.ID {
-		return fmt.Errorf("data directory %s belongs to node %d, not node %d",
-			d.Config.DataDirectory, d.identity.Node, d.Config.ID)
-	}
-	if d.Config.Cluster != 0 && d.identity.Cluster != 0 && d.identity.Cluster != d.Config.Cluster {
-		return fmt.Errorf("data directory %s belongs to cluster %016x, not to cluster-id %016x",
-			d.Config.DataDirectory, uint64(d.identity.Cluster), uint64(d.Config.Cluster))
+	if err := checkOwner(&d.Config, d.Config.DataDirectory, d.identity); err != nil {
+		return err
 	}
 	if d.identity.Cluster != 0 && d.identity.Format < version.OldestCluster {
 		if err := d.Network.CheckPeerVersions(d.Config.Seeds); err != nil {
@@ -87,7 +94,7 @@ func (d *Directory) RecoverDataDirectory(createMarker func(directory string) err
 		return fmt.Errorf("fence the data in %s: %w", d.Config.DataDirectory, err)
 	}
 	d.identity.Incarnation, d.identity.ResetCause, d.identity.PreparedRecoveries = ids.Incarnation(d.Random.Uint64()|1), "", nil
-	d.identity.Format = max(d.identity.Format, d.getMinFormat())
+	d.identity.Format, d.identity.HasSeveralDirectories = max(d.identity.Format, d.getMinFormat()), d.Disks.Span != nil
 	if err := d.createIncarnation(createMarker); err != nil {
 		return fmt.Errorf("initialize data directory %s: %w", d.Config.DataDirectory, err)
 	}
@@ -124,6 +131,9 @@ func (d *Directory) getMinFormat() version.Cluster {
 
 // UpgradeFormat makes older builds refuse the directory, before the WAL gets a record that they cannot replay.
 func (d *Directory) UpgradeFormat() error {
+	if err := d.storeMissingIdentities(); err != nil {
+		return fmt.Errorf("add a data directory to %s: %w", d.Config.DataDirectory, err)
+	}
 	if d.identity.Format >= d.getMinFormat() {
 		return nil
 	}
@@ -133,6 +143,20 @@ func (d *Directory) UpgradeFormat() error {
 		return fmt.Errorf("upgrade data directory %s to format %d: %w", d.Config.DataDirectory, d.identity.Format, err)
 	}
 	return nil
+}
+
+// storeMissingIdentities precedes the first data file of an added directory.
+func (d *Directory) storeMissingIdentities() error {
+	isMissing := d.Disks.Span != nil && !d.identity.HasSeveralDirectories
+	for _, member := range d.Disks.Members[1:] {
+		_, err := readIdentity(d.Disks.Physical, member.Path, d.GetMaxClusterVersion())
+		isMissing = isMissing || err != nil
+	}
+	if !isMissing {
+		return nil
+	}
+	d.identity.HasSeveralDirectories = true
+	return d.writeIdentity(d.identity)
 }
 
 // removeUnfinishedIncarnations deletes what failed or interrupted calls of createIncarnation left. Each holds a

@@ -16,7 +16,7 @@ import (
 
 func recoverDirectory(f *componenttest.Fixture, disk vfs.FS, firstReplayError error) (*datadir.Directory, error) {
 	var d datadir.Directory
-	d.Init(f.Context, datadir.Dependencies{FS: disk})
+	d.Init(f.Context, datadir.Dependencies{Disks: datadir.NewSingleDisk(disk, "/")})
 	return &d, d.RecoverDataDirectory(func(string) error { return nil }, func() (err error) {
 		err, firstReplayError = firstReplayError, nil
 		return err

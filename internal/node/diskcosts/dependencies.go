@@ -8,11 +8,13 @@ import (
 
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
-	FS        vfs.FS
-	Scheduler Scheduler
-	Directory Directory
-	Disk      Disk
-	Events    Events
+	FS vfs.FS
+	// FileSuffix is empty for the WAL's disk, and differs for each other one.
+	FileSuffix string
+	Scheduler  Scheduler
+	Directory  Directory
+	Disk       Disk
+	Events     Events
 }
 
 // Scheduler is implemented by iosched.Scheduler.

@@ -97,7 +97,7 @@ func (k *Keeper) saveCosts() {
 
 func (k *Keeper) startOperation() (filePath string) {
 	k.isActive = true
-	return path.Join(k.Directory.GetCurrentDirectory(), fileName)
+	return path.Join(k.Directory.GetCurrentDirectory(), fileName+k.FileSuffix)
 }
 
 func (k *Keeper) finishOperation() {

@@ -1,12 +1,13 @@
 package diskspace
 
 import (
-	"pacelog/internal/storage/vfs"
+	"pacelog/internal/node/datadir"
 )
 
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
-	FS      vfs.FS
+	Disks   *datadir.Disks
+	Stores  Stores
 	WAL     WAL
 	CatchUp CatchUp
 }
@@ -20,4 +21,10 @@ type CatchUp interface {
 // WAL is implemented by walwriter.Writer.
 type WAL interface {
 	GetWriteError() error
+}
+
+// Stores is implemented by stores.Manager.
+type Stores interface {
+	BalanceStores()
+	CountStores(disk int) int
 }

@@ -5,6 +5,7 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/storage/vfs"
+	"pacelog/internal/storage/vfs/spanfs"
 )
 
 const (
@@ -12,17 +13,24 @@ const (
 	// the appends in flight and the compactions and deletions that free space.
 	maxReserveBytes   = 1 << 30
 	spacePollInterval = 250 * time.Millisecond
+	// While the data files go to a secondary, the primary needs only its reserve divided by walReserveDivisor.
+	walReserveDivisor = 4
 	// storeErrorMemory is how long a failed segment write keeps the disk marked as failed.
 	storeErrorMemory = 2 * time.Second
 	// preallocationFactor bounds the space that a segment allocates per written byte.
 	preallocationFactor = 2
 )
 
-// GetReserveBytes returns the free space below which the disk is full.
-func (m *Monitor) GetReserveBytes() int64 { return min(m.totalBytes/20, maxReserveBytes) }
+// GetReserveBytes returns the free space of the WAL's disk below which the node is full, unless a secondary has room.
+func (m *Monitor) GetReserveBytes() int64 { return m.spaces[spanfs.Primary].getReserveBytes() }
 
+// isBelow is judged by the primary, which takes the data files that no secondary has room for.
 func (m *Monitor) isBelow(freeBytes int64) bool {
-	return (m.totalBytes > 0 && m.freeBytes < freeBytes) || vfs.IsOutOfSpace(m.storeError) || m.isWALOutOfSpace
+	primary := &m.spaces[spanfs.Primary]
+	if m.hasSecondaryRoom(freeBytes - m.GetReserveBytes()) {
+		freeBytes = m.GetReserveBytes() / walReserveDivisor
+	}
+	return (primary.totalBytes > 0 && primary.freeBytes < freeBytes) || vfs.IsOutOfSpace(m.storeError) || m.isWALOutOfSpace
 }
 
 func (m *Monitor) IsFull() bool { return m.isBelow(m.GetReserveBytes()) }
@@ -35,17 +43,29 @@ func (m *Monitor) PollDisk() {
 	if m.storeError != nil && m.Now()-m.storeErrTime > storeErrorMemory {
 		m.storeError = nil
 	}
-	if m.isPolling || (!m.IsDue(spacePollInterval, 0) && m.totalBytes != 0) {
-		return
+	for disk := range m.spaces {
+		if !m.isPolling[disk] && (m.IsDue(spacePollInterval, 0) || m.spaces[disk].totalBytes == 0) {
+			m.pollSpace(disk)
+		}
 	}
-	m.isPolling = true
+}
+
+func (m *Monitor) pollSpace(disk int) {
+	m.isPolling[disk] = true
 	var freeBytes, totalBytes int64
 	var err error
 	backfillBytes := m.CatchUp.GetWrittenBytes()
-	m.Loop.Go(func() { freeBytes, totalBytes, err = m.FS.GetSpace(m.Config.DataDirectory) }, func() {
-		m.isPolling = false
-		if err == nil {
-			m.freeBytes, m.totalBytes, m.measuredBackfillBytes = freeBytes, totalBytes, backfillBytes
+	m.Loop.Go(func() { freeBytes, totalBytes, err = m.Disks.Physical.GetSpace(m.Disks.Members[disk].Path) }, func() {
+		if m.isPolling[disk] = false; err != nil {
+			return
+		}
+		m.recordSpace(disk, freeBytes, totalBytes)
+		if m.Disks.Span != nil {
+			m.Stores.BalanceStores()
+		}
+		if disk == spanfs.Primary {
+			m.measuredBackfillBytes = backfillBytes
+			freeBytes, totalBytes = m.GetCapacity()
 			m.growth.observeUsage(m.Now(), totalBytes-freeBytes)
 		}
 	})
@@ -53,6 +73,9 @@ func (m *Monitor) PollDisk() {
 
 // RecordStoreError marks the disk as failed for storeErrorMemory.
 func (m *Monitor) RecordStoreError(id ids.Group, operation string, err error) {
+	if m.divertError(err) {
+		return
+	}
 	if m.storeError == nil {
 		m.Logger.Error("segment operation failed; retrying", "operation", operation, "group", id, "error", err)
 	}
@@ -72,4 +95,7 @@ func (m *Monitor) HasBackfillSpace(isSnapshot bool) bool {
 }
 
 // GetGrowthRate returns the growth of the used space in bytes per second.
-func (m *Monitor) GetGrowthRate() float64 { return m.growth.getRate(m.freeBytes) }
+func (m *Monitor) GetGrowthRate() float64 {
+	freeBytes, _ := m.GetCapacity()
+	return m.growth.getRate(freeBytes)
+}

@@ -11,19 +11,10 @@ import (
 
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
-	Scheduler Scheduler
-	WAL       WAL
-	Disk      Disk
-	Stores    Stores
-	Health    Health
-}
-
-// Scheduler is implemented by iosched.Scheduler.
-type Scheduler interface {
-	GetSyncBytes() int
-	GetWindowBytes(class iosched.Class) int64
-	StartUnpacedJob(job iosched.Job)
-	SubmitJob(job iosched.Job)
+	WAL    WAL
+	Disk   Disk
+	Stores Stores
+	Health Health
 }
 
 // WAL is implemented by walwriter.Writer.
@@ -49,6 +40,7 @@ type Stores interface {
 	AcquireStore(g *group.Group) *segment.Store
 	ReleaseStore(g *group.Group)
 	RefreshFromStore(g *group.Group)
+	GetScheduler(g *group.Group, class iosched.Class) *iosched.Scheduler
 	HasOpenStore(g *group.Group) bool
 	NoteStoreError(g *group.Group, operation string, err error)
 	NewStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),

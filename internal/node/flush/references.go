@@ -102,10 +102,10 @@ func (q *Flusher) GetFirstPendingFile(g *group.Group, limit int) int {
 }
 
 // startJob paces all work but that of a deferred flush. That takes a few pages, and a delay would only slow the appends.
-func (q *Flusher) startJob(isDeferred bool, job iosched.Job) {
+func startJob(scheduler *iosched.Scheduler, isDeferred bool, job iosched.Job) {
 	if isDeferred {
-		q.Scheduler.StartUnpacedJob(job)
+		scheduler.StartUnpacedJob(job)
 	} else {
-		q.Scheduler.SubmitJob(job)
+		scheduler.SubmitJob(job)
 	}
 }

@@ -81,7 +81,8 @@ func (q *Flusher) isBatchDue() bool {
 }
 
 // takeBatch removes the next members from the waiting syncs. A store is in one running batch at a time.
-func (b *syncBatches) takeBatch() (members []storeSync, distinct []*segment.Store) {
+func (b *syncBatches) takeBatch() (members []storeSync) {
+	var distinct []*segment.Store
 	b.waiting = slices.DeleteFunc(b.waiting, func(waiting storeSync) bool {
 		if f := getState(waiting.group); !f.isInBatch && len(distinct) < maxBatchStoreCount {
 			f.isInBatch, distinct = true, append(distinct, waiting.store)
@@ -91,7 +92,7 @@ func (b *syncBatches) takeBatch() (members []storeSync, distinct []*segment.Stor
 		members = append(members, waiting)
 		return true
 	})
-	return members, distinct
+	return members
 }
 
 // encodeSnapshots returns the changed producers of the members whose flush is being synced.
@@ -112,17 +113,32 @@ func (q *Flusher) startSyncBatch() {
 	if !q.isBatchDue() {
 		return
 	}
-	members, distinct := q.batches.takeBatch()
-	if len(members) == 0 {
-		return
+	// Only the stores of one disk can share a sync.
+	for members := q.batches.takeBatch(); len(members) > 0; {
+		scheduler := q.Stores.GetScheduler(members[0].group, iosched.Flush)
+		var sharing []storeSync
+		var distinct []*segment.Store
+		members = slices.DeleteFunc(members, func(member storeSync) bool {
+			if q.Stores.GetScheduler(member.group, iosched.Flush) != scheduler {
+				return false
+			}
+			if sharing = append(sharing, member); !slices.Contains(distinct, member.store) {
+				distinct = append(distinct, member.store)
+			}
+			return true
+		})
+		q.syncStores(scheduler, sharing, distinct)
 	}
+}
+
+func (q *Flusher) syncStores(scheduler *iosched.Scheduler, members []storeSync, distinct []*segment.Store) {
 	q.batches.runningCount++
 	q.batches.startTime = q.Now()
 	saves, files, snapshotBytes := encodeSnapshots(members)
 	var snapshotErrs, errs []error
-	q.startJob(q.WAL.IsRetaining(), iosched.Job{
+	startJob(scheduler, q.WAL.IsRetaining(), iosched.Job{
 		Class:          iosched.Flush,
-		EstimatedBytes: q.Scheduler.GetSyncBytes() + snapshotBytes + 2*vfs.Alignment*len(distinct),
+		EstimatedBytes: scheduler.GetSyncBytes() + snapshotBytes + 2*vfs.Alignment*len(distinct),
 		Run: func() (usage vfs.Usage) {
 			// A full disk must release its WAL even if a snapshot does not fit.
 			snapshotErrs = vfs.WriteSmallFiles(distinct[0].GetFS(), files)

@@ -242,7 +242,8 @@ func (q *Flusher) startNextWrite(g *group.Group) {
 		return
 	}
 	f.isWriting = true
-	windowBytes := q.Scheduler.GetWindowBytes(iosched.Flush)
+	scheduler := q.Stores.GetScheduler(g, iosched.Flush)
+	windowBytes := scheduler.GetWindowBytes(iosched.Flush)
 	if q.WAL.GetRate() > float64(minMergedWriteRate*q.Limits.FlushBytes) {
 		f.mergeWrites(windowBytes)
 	}
@@ -275,7 +276,7 @@ func (q *Flusher) startNextWrite(g *group.Group) {
 		}
 		q.ScheduleFlush(g)
 	})
-	q.startJob(first.hasReferences && q.isDeferred(g), job)
+	startJob(scheduler, first.hasReferences && q.isDeferred(g), job)
 }
 
 // restartFlush writes everything that the store lacks again, after a delay. Memory and the WAL still hold it.

@@ -26,9 +26,10 @@ type Dependencies struct {
 	Metadata  Metadata
 }
 
-// Scheduler is implemented by iosched.Scheduler.
+// Scheduler is implemented by devices.Schedulers.
 type Scheduler interface {
 	GetStatus() iosched.Status
+	GetTotalStatus() iosched.Status
 	HasHungRead() bool
 }
 

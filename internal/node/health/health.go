@@ -22,6 +22,7 @@ type Monitor struct {
 	diskProblem       string
 	prefersLedGroups  bool
 	flushProgressTime time.Duration
+	flushedBytes      int64
 	rateTime          time.Duration // a starved loop has few ticks, so rateInterval goes by the clock
 	outcomeTime       time.Duration // of the last judgeOutcome
 	// usages is the background work completed so far, which last changed at diskProgressTime.

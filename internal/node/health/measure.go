@@ -61,9 +61,9 @@ func (m *Monitor) StartElectionBackoff() {
 // still take votes.
 func (m *Monitor) checkDisk() (problem string, canVote bool) {
 	usages := m.Scheduler.GetStatus().UsageByClass
-	if !m.WAL.IsFull() || m.Disk.IsFull() ||
-		usages[iosched.Flush].WrittenBytes != m.usages[iosched.Flush].WrittenBytes {
-		m.flushProgressTime = m.Now()
+	flushedBytes := m.Scheduler.GetTotalStatus().UsageByClass[iosched.Flush].WrittenBytes
+	if !m.WAL.IsFull() || m.Disk.IsFull() || flushedBytes != m.flushedBytes {
+		m.flushProgressTime, m.flushedBytes = m.Now(), flushedBytes
 	}
 	if usages != m.usages {
 		m.diskProgressTime, m.usages = m.Now(), usages

@@ -24,6 +24,12 @@ type Config struct {
 	MemoryLimitBytes int64 // scales every byte bound of the node
 	Version          string
 	Experiments      Experiments
+	// OtherDataDirectories are like DataDirectory. On an existing node, their order and which is DataDirectory do not matter.
+	OtherDataDirectories []string
+	// FileSystemIDs has equal values for the data directories that share their capacity. It may be nil.
+	FileSystemIDs map[string]uint64
+	// AbandonedDirectories are the IDs of the data directories that the node may start without.
+	AbandonedDirectories []string
 	// ExternalKafkaAddress is empty unless the node has a second Kafka listener.
 	ExternalKafkaAddress string
 	// HasAuthentication means that the front ends require logins.

@@ -42,6 +42,7 @@ type Directory interface {
 	GetClusterVersion() version.Cluster
 	GetCurrentDirectory() string
 	GetIdentity() datadir.Identity
+	OpenPositions(lastSequence uint64) error
 }
 
 // WAL is implemented by walwriter.Writer.

@@ -88,6 +88,9 @@ func (d *Detector) createMarker(directory string, isCopy bool) (markerName, erro
 // openMarker decides whether the directory is a copy. It returns vfs.ErrDamaged if the marker proves that the
 // WAL, which ends at lastSequence, has lost writes.
 func (d *Detector) openMarker(directory string, lastSequence uint64, boots []datadir.Boot) error {
+	if err := d.Directory.OpenPositions(lastSequence); err != nil {
+		return err
+	}
 	markers, err := d.listMarkers(directory)
 	if err != nil {
 		return err

@@ -29,14 +29,15 @@ func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
 		Uptime: r.Now() - r.GetStartTime(), ReplicaCount: len(r.Groups.ListGroups()),
 		IsOverloaded:  health.IsOverloaded || health.IsShedding,
 		IsQuarantined: health.IsInElectionBackoff, Health: health.String(), ShareBytesPerSecond: r.Admission.GetShare(),
-		DiskFreeBytes: r.Disk.GetFreeBytes(), DiskTotalBytes: r.Disk.GetTotalBytes(),
+		Directories:    r.Disk.ListDirectories(),
 		DiskGrowthRate: r.Disk.GetGrowthRate(),
 		WALBytes:       r.WAL.GetLiveBytes(), Counters: r.Counters, CatchUp: r.CatchUp.GetStatus(),
-		Disk:                 r.Scheduler.GetStatus(),
+		Disk:                 r.Scheduler.GetTotalStatus(),
 		DeferredFlush:        r.Deferral.GetStatus(),
 		IsProducerMemoryFull: r.Producers.IsProducerMemoryFull(),
 	}
 	report.Counters.LeaderChanges, report.Counters.HeldTransfers = maps.Clone(r.Counters.LeaderChanges), maps.Clone(r.Counters.HeldTransfers)
+	report.DiskFreeBytes, report.DiskTotalBytes = r.Disk.GetCapacity()
 	unconfirmedCount := 0
 	for _, g := range r.Groups.ListGroups() {
 		if g.LedTerm != 0 {

@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
 	"pacelog/internal/node/deferral"
+	"pacelog/internal/node/diskspace"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/routing"
@@ -54,9 +55,9 @@ type Network interface {
 	GetMismatch(peer ids.Node) error
 }
 
-// Scheduler is implemented by iosched.Scheduler.
+// Scheduler is implemented by devices.Schedulers.
 type Scheduler interface {
-	GetStatus() iosched.Status
+	GetTotalStatus() iosched.Status
 }
 
 // Directory is implemented by datadir.Directory.
@@ -73,9 +74,9 @@ type WAL interface {
 
 // Disk is implemented by diskspace.Monitor.
 type Disk interface {
-	GetFreeBytes() int64
+	GetCapacity() (freeBytes, totalBytes int64)
 	GetGrowthRate() float64
-	GetTotalBytes() int64
+	ListDirectories() []diskspace.DirectoryStatus
 }
 
 // Peers is implemented by peers.Table.

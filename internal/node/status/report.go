@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/catchup"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/deferral"
+	"pacelog/internal/node/diskspace"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/stats"
 	"pacelog/internal/storage/iosched"
@@ -110,6 +111,9 @@ type Report struct {
 	CatchUp        catchup.Status  `json:"catch_up"`
 	Disk           iosched.Status  `json:"disk"`
 	Replicas       []ReplicaReport `json:"replicas,omitempty"`
+
+	// Directories is empty unless the node has several.
+	Directories []diskspace.DirectoryStatus `json:"directories,omitempty"`
 
 	IsProducerMemoryFull bool `json:"is_producer_memory_full"`
 	// HasDiskProblem means that the disk is full, failing or stalled, so the node may not store appends.

@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
+	"pacelog/internal/storage/vfs/spanfs"
 )
 
 const (
@@ -107,8 +108,8 @@ func (s *Manager) DeleteNextFile() {
 	directory := s.deletedTrees[0]
 	var isGone bool
 	var err error
-	s.Scheduler.SubmitJob(iosched.Job{Class: iosched.Deletion, EstimatedBytes: StepBytes, Run: func() vfs.Usage {
-		isGone, err = vfs.RemoveOneFile(s.FS, directory)
+	s.Schedulers[spanfs.Primary].SubmitJob(iosched.Job{Class: iosched.Deletion, EstimatedBytes: StepBytes, Run: func() vfs.Usage {
+		isGone, err = vfs.RemoveOneFile(s.Disks.FS, directory)
 		return vfs.Usage{SyncCount: 1}
 	}, Done: func() {
 		s.isDeleting = false

@@ -3,23 +3,23 @@ package stores
 import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/storage/iosched"
-	"pacelog/internal/storage/vfs"
 )
 
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
-	FS        vfs.FS
-	Scheduler Scheduler
-	Directory Directory
-	WAL       WAL
-	Disk      Disk
-	Routes    Routes
-	Events    Events
-	Calls     Calls
-	Groups    Groups
+	Disks      *datadir.Disks
+	Schedulers []*iosched.Scheduler // in the order of Disks.Members
+	Directory  Directory
+	WAL        WAL
+	Disk       Disk
+	Routes     Routes
+	Events     Events
+	Calls      Calls
+	Groups     Groups
 }
 
 // Calls is implemented by rpc.Endpoint.
@@ -31,12 +31,6 @@ type Calls interface {
 // Groups is implemented by group.Table.
 type Groups interface {
 	FindGroup(id ids.Group) *group.Group
-}
-
-// Scheduler is implemented by iosched.Scheduler.
-type Scheduler interface {
-	SubmitJob(job iosched.Job)
-	HasHungRead() bool
 }
 
 // Directory is implemented by datadir.Directory.
@@ -51,6 +45,7 @@ type WAL interface {
 
 // Disk is implemented by diskspace.Monitor.
 type Disk interface {
+	GetWeights() []float64
 	IsFull() bool
 	RecordStoreError(id ids.Group, operation string, err error)
 }

@@ -50,10 +50,13 @@ func (s *Manager) openStore(g *group.Group, isErrorLasting bool) {
 	options.IsErrorLasting = isErrorLasting
 	options.ProbePath = path.Join(path.Dir(s.Directory.GetStoresDirectory()), datadir.IdentityFileName)
 	var store *segment.Store
+	var fileCounts []int
 	var err error
-	s.Scheduler.SubmitJob(iosched.Job{Class: iosched.Flush, EstimatedBytes: 4 *
+	s.GetScheduler(g, iosched.Flush).SubmitJob(iosched.Job{Class: iosched.Flush, EstimatedBytes: 4 *
 		vfs.Alignment, Run: func() (usage vfs.Usage) {
-		store, usage, err = segment.Open(s.FS, directory, options)
+		if fileCounts, err = s.countDataFiles(directory); err == nil {
+			store, usage, err = segment.Open(s.newStoreFS(&state.choice), directory, options)
+		}
 		return usage
 	}, Done: func() {
 		state.isStoreOpening = false
@@ -67,6 +70,7 @@ func (s *Manager) openStore(g *group.Group, isErrorLasting bool) {
 			s.Loop.After(StoreRetryDelay, func() { s.retryOpen(g) })
 			s.Events.FinishStop()
 		} else if state.store = store; !g.IsClosed {
+			s.chooseDisk(g, fileCounts)
 			dropStaleBatches(g, store.GetCoverage())
 			s.RefreshFromStore(g)
 			g.TrimRecent(g.GetCoverage().CompactedThrough) // memory is never compacted
@@ -111,6 +115,7 @@ func (s *Manager) CloseUnusedStore(g *group.Group) {
 	}
 	if store := state.store; store != nil {
 		state.store = nil
+		s.removeFromDisk(g)
 		state.storeUseCount++
 		// Whatever was not synced is still in the WAL or is a gap, so a failed close loses nothing.
 		s.Loop.Go(func() { _ = store.Close() }, func() {
@@ -128,7 +133,7 @@ func (s *Manager) CloseUnusedStore(g *group.Group) {
 func (s *Manager) RunStoreJob(
 	g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error), done func(error),
 ) {
-	s.Scheduler.SubmitJob(s.NewStoreJob(g, class, estimatedBytes, run, done))
+	s.GetScheduler(g, class).SubmitJob(s.NewStoreJob(g, class, estimatedBytes, run, done))
 }
 
 // NewStoreJob returns the job of RunStoreJob, which the caller must start.
@@ -152,7 +157,7 @@ func (s *Manager) NewStoreJob(
 // SuspendHungRead turns the files of a ReadStored that does not return into a gap, and reports whether it did. That
 // requires a disk that otherwise works, and another replica that can supply them.
 func (s *Manager) SuspendHungRead(g *group.Group, requested segment.Range, maxBytes int) bool {
-	if g.IsClosed || !s.Scheduler.HasHungRead() || !s.HasOtherReplicaInStep(g) {
+	if g.IsClosed || !s.GetScheduler(g, iosched.ColdRead).HasHungRead() || !s.HasOtherReplicaInStep(g) {
 		return false
 	}
 	getState(g).store.SuspendFiles(requested, maxBytes)

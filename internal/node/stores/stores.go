@@ -21,11 +21,14 @@ type Manager struct {
 	deletionQueue []*group.Group
 	// deletedTrees are directories that wait to be deleted, a file at a time.
 	deletedTrees []string
+	// storesByDisk has the replicas with an open store, by diskChoice.target, on a node with several disks.
+	storesByDisk [][]*group.Group
 }
 
 // Init must precede any other call.
 func (s *Manager) Init(context *process.Context, dependencies Dependencies) {
 	s.Context, s.Dependencies = context, dependencies
+	s.storesByDisk = make([][]*group.Group, len(s.Schedulers))
 }
 
 // groupState is this package's state for one replica.
@@ -33,6 +36,7 @@ type groupState struct {
 	openFailureCount    int
 	firstMediaErrorTime time.Duration // of the opens that have failed in a row with one, or 0
 	store               *segment.Store
+	choice              diskChoice
 	storeUseCount       int
 	isStoreOpening      bool
 	isStoreRemoved      bool

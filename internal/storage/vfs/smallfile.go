@@ -29,12 +29,14 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 type SmallFile struct {
 	Path    string
 	Content []byte
+	// Version, unless 0, replaces smallFileVersion. The layout is the same, but only ReadVersionedFile accepts the file.
+	Version uint32
 }
 
 // WriteSmallFile replaces path atomically and durably with content, a format version and a checksum.
 // A crash can leave path + ".tmp", which the next call reuses.
 func WriteSmallFile(fs FS, path string, content []byte) error {
-	return WriteSmallFiles(fs, []SmallFile{{path, content}})[0]
+	return WriteSmallFiles(fs, []SmallFile{{Path: path, Content: content}})[0]
 }
 
 // WriteSmallFiles is WriteSmallFile for each of files, at the cost of two syncs in all. They succeed or fail independently.
@@ -64,7 +66,7 @@ func WriteSmallFiles(fs FS, files []SmallFile) []error {
 func writeTemporaryFile(fs FS, small SmallFile) (File, error) {
 	buffer := NewBuffer(smallFileHeaderBytes + len(small.Content))
 	copy(buffer, smallFileMagic)
-	binary.LittleEndian.PutUint32(buffer[8:], smallFileVersion)
+	binary.LittleEndian.PutUint32(buffer[8:], max(small.Version, smallFileVersion))
 	binary.LittleEndian.PutUint32(buffer[12:], uint32(len(small.Content)))
 	copy(buffer[smallFileHeaderBytes:], small.Content)
 	binary.LittleEndian.PutUint32(buffer[4:], crc32.Checksum(buffer[8:], castagnoliTable))
@@ -84,6 +86,11 @@ func writeTemporaryFile(fs FS, small SmallFile) (File, error) {
 
 // ReadSmallFile returns what WriteSmallFile stored, or fs.ErrNotExist, ErrDamaged or ErrNewerFormat.
 func ReadSmallFile(fs FS, path string) ([]byte, error) {
+	return ReadVersionedFile(fs, path, smallFileVersion)
+}
+
+// ReadVersionedFile is ReadSmallFile for a SmallFile.Version up to maxVersion.
+func ReadVersionedFile(fs FS, path string, maxVersion uint32) ([]byte, error) {
 	file, err := fs.Open(path, Existing)
 	if err != nil {
 		return nil, err
@@ -92,7 +99,7 @@ func ReadSmallFile(fs FS, path string) ([]byte, error) {
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
-	content, err := decodeSmallFile(buffer)
+	content, err := decodeSmallFile(buffer, maxVersion)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -113,13 +120,13 @@ func readAll(file File) ([]byte, error) {
 }
 
 // decodeSmallFile verifies the checksum before the version, so that damage never looks like a newer format.
-func decodeSmallFile(buffer []byte) ([]byte, error) {
+func decodeSmallFile(buffer []byte, maxVersion uint32) ([]byte, error) {
 	if len(buffer) < smallFileHeaderBytes || string(buffer[:4]) != smallFileMagic ||
 		binary.LittleEndian.Uint32(buffer[4:]) != crc32.Checksum(buffer[8:], castagnoliTable) {
 		return nil, fmt.Errorf("%w: wrong magic or checksum in a file of %d bytes", ErrDamaged, len(buffer))
 	}
-	if version := binary.LittleEndian.Uint32(buffer[8:]); version > smallFileVersion {
-		return nil, fmt.Errorf("%w: version %d, supported %d", ErrNewerFormat, version, smallFileVersion)
+	if version := binary.LittleEndian.Uint32(buffer[8:]); version > maxVersion {
+		return nil, fmt.Errorf("%w: version %d, supported %d", ErrNewerFormat, version, maxVersion)
 	}
 	contentBytes := int64(binary.LittleEndian.Uint32(buffer[12:]))
 	if smallFileHeaderBytes+contentBytes > int64(len(buffer)) {

@@ -14,14 +14,14 @@ func sealSmallFile(body []byte) []byte {
 }
 
 func TestNewerSmallFileIsRefused(t *testing.T) {
-	_, err := decodeSmallFile(sealSmallFile([]byte{smallFileVersion + 1, 0, 0, 0, 0, 0, 0, 0}))
+	_, err := decodeSmallFile(sealSmallFile([]byte{smallFileVersion + 1, 0, 0, 0, 0, 0, 0, 0}), smallFileVersion)
 	require.ErrorIs(t, err, ErrNewerFormat)
 }
 
 func FuzzDecodeSmallFile(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 2, 0, 0, 0, 'o', 'k', 0})
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if content, err := decodeSmallFile(sealSmallFile(body)); err == nil {
+		if content, err := decodeSmallFile(sealSmallFile(body), smallFileVersion); err == nil {
 			require.Equal(t, body[8:][:binary.LittleEndian.Uint32(body[4:])], content)
 		}
 	})

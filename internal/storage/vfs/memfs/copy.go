@@ -1,7 +1,9 @@
 package memfs
 
 import (
+	"maps"
 	"path"
+	"slices"
 	"syscall"
 
 	"pacelog/internal/storage/vfs"
@@ -51,4 +53,32 @@ func (m *FS) OverwriteFiles(source *FS) {
 		m.usedBytes += original.current.size - target.current.size
 		target.current, target.durable = original.current.clone(), original.current.clone()
 	})
+}
+
+// AddMountPoints durably creates those of the directories that are missing. Their parent is the root.
+func (m *FS) AddMountPoints(directories []string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, directory := range directories {
+		if name := path.Base(directory); m.root.entries[name] == nil {
+			m.root.entries[name] = newDirectory()
+			m.root.durableEntries[name] = m.root.entries[name]
+		}
+	}
+}
+
+// RestoreEntries gives the selected paths directly below the root the state that they have in source, as if they were one
+// volume. No process may be using m, and source must have nothing unsynced.
+func (m *FS) RestoreEntries(source *FS, isSelected func(path string) bool) {
+	m.PowerCycle()
+	m.mutex.Lock()
+	maps.DeleteFunc(m.root.durableEntries, func(name string, _ *inode) bool { return isSelected("/" + name) })
+	restored := source.Clone().root.entries
+	for _, name := range slices.Sorted(maps.Keys(restored)) {
+		if isSelected("/" + name) {
+			m.root.durableEntries[name] = restored[name]
+		}
+	}
+	m.mutex.Unlock()
+	m.PowerCycle()
 }

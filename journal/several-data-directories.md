@@ -1,0 +1,52 @@
+# Several data directories per node
+
+## Problem
+
+A server with several disks needed RAID, or one node per disk. Shards share one WAL ([shards](shards.md)), so the WAL stays on one disk, the *primary*.
+The segments are nearly all of the bytes, and all of a catch-up's writes.
+
+## Where a store lives
+
+| Option | Verdict |
+|---|---|
+| A whole store on one disk, as in Kafka | Not built. A hot group fills its disk on every node at about the same time, so appends fail beside free space unless a live store can move. That means copying it, and closing it under the flush, compaction, readers and the producer store. A group could not exceed a disk, and quarantine, reuse and recovery would each need to know disks, because they rename stores and files. |
+| Symbolic links from the primary to files elsewhere | Not built. Renames stay atomic, but orphaned targets need a collector, and the loss of the primary loses every name. |
+| Files striped over the disks | Not built. A job could not be charged to one device before it runs. |
+| **One tree over all disks, and a target disk per store** | Chosen. A store changes its target by sealing its files, and copies nothing. Recovery, reuse and the quarantine did not change. |
+
+Only numbered files leave the primary. A store never replaces one by name, so no rename has to be atomic across disks, except that of a whole store in a recovery. It gets an intent file.
+
+The costs:
+
+- A lookup tries the disks in order, and a directory's sync covers each disk that has it.
+- A store's earlier files may be on another disk than its target. Its reads are then charged to the wrong scheduler. That harms appends only on the primary, so a store that
+  has had files there keeps its reads and compaction on the primary's scheduler until a restart finds none. Files that a rebuild reuses escape this rule until the next restart.
+- Stores are balanced by their number per usable byte, not by their traffic. Free space corrects that, but bandwidth is even only with many groups.
+- A failed disk may hold a part of any store.
+
+## A lost or older disk
+
+| Option | Verdict |
+|---|---|
+| Its ranges become gaps, and the node keeps voting with its WAL | Not built. It is right for a lost disk but not for an older one: that brings back a key whose tombstone the others have purged, and no peer can contradict a current WAL. `TestKeyOfARolledBackSecondaryDoesNotReturn` has the case. |
+| **A new incarnation, for both** | Chosen. It is the path of a damaged WAL, and reuse takes the surviving files by renaming them. Groups with one replica need `group recover`, even if they lost nothing. |
+
+A missing directory is refused rather than rebuilt, because the usual cause is a mount. The flag that abandons it takes the directory's ID. A boolean that stayed in a unit file would hide the next failed mount.
+
+An older disk is noticed by a counter that is renamed on the secondary, and then on the primary, once a second. An exact check would add two directory syncs to every segment sync.
+The first version did not sync the primary's rename, like the [marker](copies.md). A power loss could then take the witness back arbitrarily far, so it is synced now: one more sync per secondary and second on the WAL's disk.
+
+Earlier releases must refuse such a node. The identity's `format` is the cluster version, which is 2 on a node without a cluster, so the file's own version is raised instead.
+
+## Full disks
+
+The primary takes what no secondary has room for, so "the node is full" still reads as "the primary is below its reserve", and no peer message changed.
+The exception is a disk that is added to a full node: while a secondary has room, a quarter of the reserve suffices for the WAL.
+A store that leaves a disk seals its growing files. Otherwise 1,000 stores could write another 16 GB into a reserve of 1 GiB.
+
+## Checks
+
+A quarter of the simulator's seeds give the servers one to three directories. 600 further seeds with that forced on all passed.
+
+The directed tests also ran with it forced. Nineteen failed, and the first guess was the recovery's renames. For those that were rerun, the cause was placement: each directory had counted as 1 TB, so the groups
+were on other nodes than the scripts assume. With the shared file system counted once, only `TestNearlyStoppedLeaderYieldsToBusyFollowers` of them still failed; that was not investigated.
