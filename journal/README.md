@@ -127,5 +127,6 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [baseline](baseline.md): The first version that ran the main job.
 - [peer-comparison](peer-comparison.md): The comparison with Kafka, NATS and Dragonboat.
 - [fleet](fleet.md): Running on separate machines.
+- [where-the-time-goes](where-the-time-goes.md): The main job at full size, beside the limit of the hardware.
 - [figures-0.2.0](figures-0.2.0.md): The figures of release 0.2.0 and before.
 - [cluster-size](cluster-size.md): CPU time and traffic per server at 60 and 600 simulated servers.

@@ -1,0 +1,52 @@
+# Where the time goes
+
+The main job at full size, measured before choosing what to speed up and again after each large change.
+
+**Method.** [bench/fleet](../bench/fleet/README.md) on 12 servers and 10 load machines, each a virtual machine of 8 cores, with disks that are not throttled. 40,000 producers append telemetry to 2,000 compacted
+groups, and one consumer tails each. A rack of four servers gets SIGKILL and returns. `pacelog-fleet account` prints the figures from the kernel's counters and the servers' metrics. Each column is one run.
+
+**The limit** is the time until the process answers, plus the bytes that a server fetched divided by the slower of its link and its disk. On the idle machines, four servers at once received 304 to 591 MB/s,
+and their disks wrote 762 to 1,400 MB/s. The limit for an append is an echo from the client, an echo between servers and a sync of 0.1 to 0.3 ms.
+
+**The machines are noisy.** Their traffic passes through tunnels in user space, which take 10 to 20% of a server's cores. A busy loop loses 1 to 17% to the host, but a load that sleeps and wakes loses up to 64%.
+
+## Before tuning: ea1ff983
+
+| | 300,000 appends/s, 80 s away | 150,000 appends/s, 60 s away |
+|---|---|---|
+| Fetched per server | 436 to 600 MB | 177 to 207 MB |
+| **In step after; the limit** | **Not while the load lasted, 40 s.** 58.0 s; 2.8 s | **22.3 s; 2.6 s** |
+| The process answers: half of the machines, 90%, the last | 0.7, 0.9, 0.9 s | 0.6, 1.9, 1.9 s |
+| Counts for quorum: the same | 20.7, 58.0, 58.0 s | 1.8, 5.0, 5.0 s |
+| The same, of the 2,340 replicas | 1.3, 13.4, 58.0 s | 1.3, 2.5, 5.0 s |
+| In step: half of the machines, 90%, the last | 43.7, 58.0, 58.0 s | 11.5, 22.3, 22.3 s |
+| The returning machines' cores until 90%: server, tunnel, taken by the host, idle | 18-23, 5-11, 3-50, 26-69% | 18-19, 7-9, 10-34, 41-63% |
+| Their disks: busy; bytes, of the limit | 25-41%; 5% | 20-36%; 3% |
+| Their links, of the limit | 3% | 5% |
+| An append before the kill: median, p99 | 99-309 ms, failed | 38-57, 741-3,162 ms |
+| Of that at the leader, on the median server | 75, 5,000 ms | 20, 100 ms |
+| An echo between servers, on the median server | 18, 80 ms | 9, 47 ms |
+| An echo from the best and the worst load machine | 11, 62; 46, 607 ms | 5, 44; 144, 734 ms |
+| Failed appends | 6.6% | None |
+
+Two of the 20 generators had not finished reading back in the first run, so its figures cover 85% of the load. No verified record was lost.
+
+**The machines mostly waited.** A receiver kept its window of 3 to 5 MB in flight and got 3 to 15 MB/s, so a request took 0.2 to 1.5 s where an echo took 0.02. The window also fell to 0.1 MB whenever the echo's delay rose,
+although the backfill had not caused that. Half of the bytes of the first run moved in the 4 s after the load ended.
+
+**The last machine was the slowest one:** its host took 34 to 64% of its time. It needed 8 s for its last 10 MB, at the smallest window. Replicas do not finish one by one: a node reports none as in step until its last gap is filled,
+because all bypass the WAL until then.
+
+**Appends** waited for the event loop, which was 76 to 100% busy in processes that used 3 of 8 cores. On one server 42% of that was the parallel phase, which waits for threads that have lost their core.
+Admission then took the host's delay for its own queue, and refused appends on servers that were a quarter idle.
+
+Without a restart, at 300,000 appends/s and on the same machines:
+
+| System | Median, ms | Failed | CPU per append, µs |
+|---|---|---|---|
+| ea1ff983, 30 s, beside the busy loops described below | 260 | 6.8% | 99 to 109 |
+| 3c06bf10, 35 s; four of the 20 generators gave no report | 1,065 | 18% | Not comparable |
+| Kafka without fsync, with client zstd and 5 ms of linger, after a warm-up | 643 to 754 | 5.6% | 127 to 163 |
+
+**Wrong guess.** Since the host takes time mostly when a core wakes, a busy loop at idle priority on every core should have hidden it. The stolen share fell to 8%, but the echo's p99 doubled,
+probably because the loops use up the quota that the machine's devices share.
