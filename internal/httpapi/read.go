@@ -11,6 +11,7 @@ import (
 
 	"pacelog/internal/auth"
 	"pacelog/internal/batch"
+	"pacelog/internal/buffers"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/memory"
@@ -22,6 +23,12 @@ import (
 const (
 	startOffset = -1
 	endOffset   = -2
+)
+
+const (
+	// A page with a limit of records first reads estimatedRecordBytes for each, and then readGrowthFactor times as much.
+	estimatedRecordBytes = 2 << 10
+	readGrowthFactor     = 8
 )
 
 var (
@@ -179,9 +186,9 @@ func (c *cursor) readPage(ctx context.Context, prefix string, limits pageLimits,
 		return nil, pageLabel{}, failure
 	}
 	// An attempt that lacks memory drops what it has read, and waits for a larger reservation.
-	for ; ; limits.wait = 0 {
+	for readBytes := c.estimateReadBytes(limits); ; limits.wait = 0 {
 		response, failure := c.runRequest(ctx, groupRequest{
-			kind: c.getReadKind(), offset: c.nextOffset, maxBytes: limits.maxBytes, timeout: limits.wait, isShareable: limits.isShareable,
+			kind: c.getReadKind(), offset: c.nextOffset, maxBytes: readBytes, timeout: limits.wait, isShareable: limits.isShareable,
 		})
 		if failure != nil && isAtStart && c.nextOffset < response.position.LogStart {
 			if c.nextOffset = response.position.LogStart; time.Now().Before(deadline) {
@@ -192,7 +199,12 @@ func (c *cursor) readPage(ctx context.Context, prefix string, limits pageLimits,
 		if failure != nil {
 			return nil, pageLabel{}, failure
 		}
-		page, nextOffset, err := c.renderRecords(prefix, &response, limits, appendRecord)
+		page, nextOffset, isFull, err := c.renderRecords(prefix, &response, limits, appendRecord)
+		isAtEnd := nextOffset >= c.getReadKind().getReadEnd(response.position.LogEnd, response.position.StableEnd)
+		if err == nil && !isFull && !isAtEnd && readBytes < limits.maxBytes {
+			readBytes = min(readGrowthFactor*max(readBytes, response.countChunkBytes()), limits.maxBytes)
+			continue
+		}
 		if err == nil {
 			if failure := c.memory.reserveBytes(cap(page)); failure != nil {
 				return nil, pageLabel{}, failure
@@ -206,6 +218,14 @@ func (c *cursor) readPage(ctx context.Context, prefix string, limits pageLimits,
 			return nil, pageLabel{}, convertMemoryError(err)
 		}
 	}
+}
+
+// estimateReadBytes returns the size of a page's first read, which is repeated with a larger one if it fills no page.
+func (c *cursor) estimateReadBytes(limits pageLimits) int {
+	if !c.filter.matchesAll() || limits.maxRecords > limits.maxBytes/estimatedRecordBytes {
+		return limits.maxBytes
+	}
+	return limits.maxRecords * estimatedRecordBytes
 }
 
 // advanceOffset moves the cursor past a page, and returns the page's label.
@@ -222,7 +242,7 @@ func (c *cursor) advanceOffset(response *groupResponse, nextOffset int64) pageLa
 
 // renderRecords returns the page, and the offset at which to continue. A page ends early if no more memory is free;
 // the error is memory.ErrExhausted if it would then have no record.
-func (c *cursor) renderRecords(prefix string, response *groupResponse, limits pageLimits, appendRecord func([]byte, *batch.Record) []byte) ([]byte, int64, error) {
+func (c *cursor) renderRecords(prefix string, response *groupResponse, limits pageLimits, appendRecord func([]byte, *batch.Record) []byte) (_ []byte, nextOffset int64, isFull bool, _ error) {
 	const labelBytes = 512 // the callers append the label
 	chunkBytes, page := response.countChunkBytes(), []byte(prefix)
 	growPage := func(byteCount int) bool {
@@ -232,14 +252,14 @@ func (c *cursor) renderRecords(prefix string, response *groupResponse, limits pa
 				return false
 			}
 			memory.WaitForCollector(size)
-			page = append(make([]byte, 0, size), page...)
+			page = append(buffers.NewUninitialized(size)[:0], page...)
 		}
 		return true
 	}
-	if response.isMemoryRefused || !growPage(min(chunkBytes, limits.maxBytes)*3/2) {
-		return nil, 0, memory.ErrExhausted
+	if response.isMemoryRefused || !growPage(min(chunkBytes, c.estimateReadBytes(limits))*3/2) {
+		return nil, 0, false, memory.ErrExhausted
 	}
-	offset, recordCount, isFull := c.nextOffset, 0, false
+	offset, recordCount := c.nextOffset, 0
 	visitRecord := func(record *batch.Record) bool {
 		if record.Offset < offset {
 			return true
@@ -263,14 +283,14 @@ func (c *cursor) renderRecords(prefix string, response *groupResponse, limits pa
 			}
 			err := stored.VisitRecords(visitRecord)
 			if isFull && offset == c.nextOffset {
-				return nil, 0, memory.ErrExhausted
+				return nil, 0, false, memory.ErrExhausted
 			}
 			if err != nil || isFull {
-				return page, offset, err
+				return page, offset, isFull, err
 			}
 		}
 	}
-	return page, max(offset, response.offset), nil
+	return page, max(offset, response.offset), false, nil
 }
 
 // readRecords returns one page of a partition.

@@ -129,3 +129,16 @@ func TestTailFollowsAndResumes(t *testing.T) {
 	leader.openTail("", "Last-Event-ID", "-1").requireEvent(`^id: 0\ndata: .*"old"`)
 	leader.sendGet(tailPath+"?offset=9").requireError(errOffsetOutOfRange, "offset 9")
 }
+
+func TestPageReachesItsLimitWhateverTheSizeOfItsRecords(t *testing.T) {
+	_, follower := newFakeCluster(t).startLeaderAndFollower()
+	const recordCount = 12
+	for index := range recordCount {
+		follower.sendPost(appendPath, strings.Repeat("v", 1+index%3*20*estimatedRecordBytes)).requireOK()
+	}
+	for _, limit := range []int{1, 2, 5, recordCount, recordCount + 1} {
+		page := decodeResponse[testPage](follower.sendGet(fmt.Sprintf("%s?limit=%d", readPath, limit)))
+		require.Len(t, page.Records, min(limit, recordCount))
+		require.EqualValues(t, len(page.Records), page.NextOffset)
+	}
+}

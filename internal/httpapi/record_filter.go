@@ -21,6 +21,10 @@ func (p *parameters) getRecordFilter() recordFilter {
 	return filter
 }
 
+func (f *recordFilter) matchesAll() bool {
+	return f.key == nil && f.minTimestamp == math.MinInt64 && f.maxTimestamp == math.MaxInt64
+}
+
 func (f *recordFilter) matchesRecord(record *batch.Record) bool {
 	hasKey := f.key == nil || record.Key != nil && bytes.Equal(record.Key, f.key)
 	return hasKey && record.Timestamp >= f.minTimestamp && record.Timestamp <= f.maxTimestamp
