@@ -117,9 +117,14 @@ func (d recordDecoder) decodeBytes(name string, field *[]byte, isSet *bool) erro
 	case value.Kind() != '"':
 		return errors.New("expected a string or null; send a JSON document as a string")
 	}
-	*field, err = jsontext.AppendUnquote(make([]byte, 0, len(value)), value)
-	if err == nil && strings.HasSuffix(name, "_base64") {
-		*field, err = base64.StdEncoding.AppendDecode([]byte{}, *field)
+	text, isBase64 := []byte(value[1:len(value)-1]), strings.HasSuffix(name, "_base64") // ReadValue has validated it
+	if bytes.IndexByte(text, '\\') >= 0 {
+		text, err = jsontext.AppendUnquote(make([]byte, 0, len(value)), value)
+	} else if !isBase64 {
+		text = append([]byte{}, text...)
+	}
+	if *field = text; err == nil && isBase64 {
+		*field, err = base64.StdEncoding.AppendDecode([]byte{}, text)
 	}
 	return err
 }

@@ -2,11 +2,10 @@ package httpapi
 
 import (
 	"bytes"
-	"encoding/base64"
+	"slices"
 	"strconv"
-	"unicode/utf8"
 
-	"github.com/go-json-experiment/json/jsontext"
+	"github.com/segmentio/asm/base64"
 
 	"pacelog/internal/batch"
 )
@@ -23,7 +22,7 @@ func getMaxJSONBytes(record *batch.Record) int {
 
 // getMaxFieldBytes bounds a field as text or base64, except for padding. Only a large one is worth a scan.
 func getMaxFieldBytes(field []byte) int {
-	const minScannedBytes, escapedCharacters = 64 << 10, "\"\\\n\r\t"
+	const minScannedBytes = 64 << 10
 	if len(field) < minScannedBytes {
 		return 2 * len(field)
 	}
@@ -59,24 +58,16 @@ func appendField(buffer, field []byte, forceBase64 bool) []byte {
 		if field == nil {
 			return append(buffer, `":null`...)
 		}
-		if !hasControlByte(field) && utf8.Valid(field) {
-			if quoted, err := jsontext.AppendQuote(append(buffer, `":`...), field); err == nil {
-				return quoted
-			}
+		if quoted, isText := appendText(append(buffer, `":`...), field); isText {
+			return quoted
 		}
 	}
 	if field == nil {
 		return append(buffer, `_base64":null`...)
 	}
-	return append(base64.StdEncoding.AppendEncode(append(buffer, `_base64":"`...), field), '"')
-}
-
-// hasControlByte finds the bytes that JSON would escape to six times their size.
-func hasControlByte(field []byte) bool {
-	for _, value := range field {
-		if value < ' ' && value != '\n' && value != '\r' && value != '\t' {
-			return true
-		}
-	}
-	return false
+	buffer = append(buffer, `_base64":"`...)
+	start, size := len(buffer), base64.StdEncoding.EncodedLen(len(field))
+	buffer = slices.Grow(buffer, size)[:start+size]
+	base64.StdEncoding.Encode(buffer[start:], field)
+	return append(buffer, '"')
 }
