@@ -22,6 +22,8 @@ import (
 	"sync"
 
 	"github.com/zeebo/xxh3"
+
+	"pacelog/internal/buffers"
 )
 
 const (
@@ -41,8 +43,12 @@ const (
 	firstNumeric = '-'
 	eachByte     = 0x0101010101010101
 
+	// maxPrefetchedBytes of a dictionary are loaded before their use. A node has too many for its caches.
+	maxPrefetchedBytes = 2 << 10
+
 	// paddingBytes follow every buffer, because loads and copies have fixed sizes.
 	paddingBytes = 64
+	bufferBytes  = 1<<16 + paddingBytes
 )
 
 // ErrMalformed reports an encoding that was not made with the given dictionary.
@@ -64,8 +70,10 @@ func NewDictionary(content []byte) *Dictionary {
 // GetContent returns the bytes that NewDictionary copied.
 func (d *Dictionary) GetContent() []byte { return d.padded[:len(d.padded)-paddingBytes] }
 
+func (d *Dictionary) prefetch() { buffers.Prefetch(d.padded[:min(len(d.padded), maxPrefetchedBytes)]) }
+
 // buffer can be indexed by any uint16 without a bounds check.
-type buffer [1<<16 + paddingBytes]byte
+type buffer [bufferBytes]byte
 
 func (b *buffer) getWindow(position int) *[paddingBytes]byte {
 	return (*[paddingBytes]byte)(b[uint16(position):])
@@ -107,6 +115,6 @@ func hashBody(raw []byte) uint64 { return xxh3.Hash(raw[headBytes:]) }
 
 // Pooled buffers hold bytes of earlier inputs, from any topic. No result may depend on those.
 var (
-	encoderPool = sync.Pool{New: func() any { return new(encoder) }}
-	decoderPool = sync.Pool{New: func() any { return new(decoder) }}
+	encoderPool = sync.Pool{New: func() any { return newEncoder(canRunAssembly) }}
+	decoderPool = sync.Pool{New: func() any { return &decoder{usesAssembly: canRunAssembly} }}
 )

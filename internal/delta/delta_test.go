@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -98,6 +99,18 @@ func TestDamageAndWrongDictionaryGiveNoWrongOutput(t *testing.T) {
 	}
 }
 
+// editRandomly returns parts of content, mostly in order, between digits and other bytes.
+func editRandomly(random *rand.Rand, content []byte) (edited []byte) {
+	for position := 0; position < len(content) && len(edited) < 1000; {
+		end := min(position+random.IntN(80), len(content))
+		edited = append(edited, content[position:end]...)
+		inserted := [][]byte{buildRandom(random), bytes.Repeat([]byte("-0.7"), 10)}[random.IntN(2)]
+		edited = append(edited, inserted[:random.IntN(1+random.IntN(40))]...)
+		position = max(end+random.IntN(24)-8, 0)
+	}
+	return edited
+}
+
 // The test bypasses the encoder's verification, which would hide a defect.
 func FuzzRoundTrip(f *testing.F) {
 	random := rand.New(rand.NewPCG(1, 2))
@@ -105,19 +118,25 @@ func FuzzRoundTrip(f *testing.F) {
 	f.Add(buildRandom(random), buildRandom(random))
 	f.Add(make([]byte, 2*MaxDictionaryBytes), make([]byte, MaxRawBytes))
 	f.Add(bytes.Repeat([]byte("12 apples"), 8), append(bytes.Repeat([]byte("7"), MaxRawBytes-7), " apples"...))
+	for range 300 {
+		content := slices.Concat(buildPosition(random), buildLogLine(random))
+		f.Add(content, editRandomly(random, content))
+	}
+	encoders := [2]*encoder{newEncoder(canRunAssembly), newEncoder(false)}
 	f.Fuzz(func(t *testing.T, content, raw []byte) {
 		if !isSupported(raw) || !isSupported(content) {
 			return
 		}
-		x, e := newIndex(content), encoderPool.Get().(*encoder)
-		defer encoderPool.Put(e)
-		var encodings [2][]byte
-		for i, stale := range []byte{0, '5'} {
+		x := newIndex(content)
+		var encodings [3][]byte
+		for i, stale := range []byte{0, '5', 0} {
+			e := encoders[i/2]
 			copy(e.input[len(raw):], bytes.Repeat([]byte{stale}, 4*paddingBytes))
 			e.findOperations(x, raw)
 			encodings[i] = Draft{x, hashBody(raw), e.buildBody(MaxRawBytes)}.addHead(raw)
 		}
 		require.Equal(t, encodings[0], encodings[1], "the encoding depends on an earlier input")
+		require.Equal(t, encodings[0], encodings[2], "the encoding differs without assembly")
 		if encodings[0] != nil {
 			decoded, err := x.dictionary.Decode(encodings[0])
 			require.NoError(t, err)
@@ -126,12 +145,13 @@ func FuzzRoundTrip(f *testing.F) {
 	})
 }
 
-// No output may include bytes that an earlier input has left in the decoder, whatever the checksum.
+// No output may include bytes that an earlier input has left in the decoder, whatever the checksum. Only the used
+// decoder runs assembly.
 func FuzzDecode(f *testing.F) {
 	random := rand.New(rand.NewPCG(1, 2))
 	content := buildPosition(random)
 	f.Add(content, newIndex(content).encodeBody(buildPosition(random), MaxRawBytes).buffer[maxPrefixBytes:])
-	clean, used, stale := new(decoder), new(decoder), bytes.Repeat([]byte{0xa5}, len(buffer{}))
+	clean, used, stale := new(decoder), &decoder{usesAssembly: canRunAssembly}, bytes.Repeat([]byte{0xa5}, len(buffer{}))
 	f.Fuzz(func(t *testing.T, content, body []byte) {
 		*clean = decoder{}
 		copy(used.literals[:], stale)

@@ -11,6 +11,9 @@ const (
 	hashedBytes = 6
 	// minMatchBytes is the shortest match at the predicted position.
 	minMatchBytes = 3
+	// minResumeBytes is the shortest match after a replaced number.
+	minResumeBytes = 4
+	hashMultiplier = 0x9e3779b97f4a7c15
 )
 
 // index finds matches in a dictionary.
@@ -32,7 +35,7 @@ func newIndex(content []byte) *index {
 }
 
 func (x *index) hashWord(word uint64) uint64 {
-	return word << (64 - 8*hashedBytes) * 0x9e3779b97f4a7c15 >> (x.hashShift & 63)
+	return word << (64 - 8*hashedBytes) * hashMultiplier >> (x.hashShift & 63)
 }
 
 func haveEqualPrefix(a, b uint64, byteCount int) bool { return (a^b)<<(64-8*byteCount) == 0 }
@@ -44,6 +47,13 @@ type encoder struct {
 	operations     buffer
 	operationBytes int
 	verifier       decoder
+	usesAssembly   bool
+}
+
+func newEncoder(usesAssembly bool) *encoder {
+	e := &encoder{usesAssembly: usesAssembly}
+	e.verifier.usesAssembly = usesAssembly
+	return e
 }
 
 // match is a position in the input and one in the dictionary from which both have the same bytes.
@@ -55,10 +65,15 @@ func (e *encoder) findOperations(x *index, raw []byte) {
 	padded := x.dictionary.padded
 	// The previous match ended at done in the input, and at expected in the dictionary.
 	for done, expected := headBytes, headBytes; done < len(raw); {
+		if e.usesAssembly {
+			if done, expected = addShortOperations(e, x, len(raw), done, expected); done == len(raw) {
+				return
+			}
+		}
 		// Most differences are one number in place of another, which needs no search.
 		found, kind := match{skipNumeric(e.input[:], done), skipNumeric(padded, expected)}, 1
-		if !haveEqualPrefix(e.input.loadWord(found.start), loadWord(padded, found.position), 4) ||
-			found.start+4 > len(raw) || found.position+4+paddingBytes > len(padded) {
+		if !haveEqualPrefix(e.input.loadWord(found.start), loadWord(padded, found.position), minResumeBytes) ||
+			found.start+minResumeBytes > len(raw) || found.position+minResumeBytes+paddingBytes > len(padded) {
 			numericEnd := found.start
 			if found = e.searchMatch(x, done, expected, len(raw)); found.start > numericEnd {
 				kind = 0
