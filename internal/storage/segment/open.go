@@ -36,6 +36,7 @@ type storeLoader struct {
 	usage              vfs.Usage
 	files              map[int64]*segmentFile
 	needsDirectorySync bool
+	emptyIDs           []int64 // of the files that were never synced, which a crash leaves in most stores
 }
 
 func (l *storeLoader) load() error {
@@ -157,6 +158,9 @@ func (l *storeLoader) loadSegment(id int64) error {
 		l.lastDamage = Damage{Path: l.getPath(id, segmentSuffix)}
 		l.damageCount++
 	}
+	if err == nil && loaded.isEmpty() && file == nil {
+		l.emptyIDs = append(l.emptyIDs, id)
+	}
 	if isSkipped || errors.Is(err, vfs.ErrDamaged) || err == nil && loaded.isEmpty() {
 		if file != nil {
 			l.dropDamagedRange(file, file.written.Range)
@@ -220,6 +224,7 @@ func (l *storeLoader) removeUnusedFiles(names []string) error {
 		isUsed[id] = true
 	}
 	var unusedNames []string
+	hasReplacedFile := false
 	for _, name := range names {
 		id, isOwned := parseID(name, segmentSuffix)
 		if !isOwned {
@@ -228,13 +233,13 @@ func (l *storeLoader) removeUnusedFiles(names []string) error {
 		_, isOutput := parseID(name, temporarySuffix)
 		_, isMarker := parseMarker(name)
 		if isOwned && !isUsed[id] || isOutput || isMarker && name != l.markerName || name != manifestName && strings.HasPrefix(name, manifestName) {
-			unusedNames = append(unusedNames, name)
+			unusedNames, hasReplacedFile = append(unusedNames, name), hasReplacedFile || !isOwned || !slices.Contains(l.emptyIDs, id)
 		}
 	}
 	hasReferences := len(l.obsoleteReferrers) > 0 ||
 		slices.ContainsFunc(l.extents, func(served extent) bool { return served.file.written.hasReferences() })
 	// A file that replaces others must have a durable name before they are removed.
-	if l.needsDirectorySync || hasReferences || len(unusedNames) > 0 {
+	if l.needsDirectorySync || hasReferences || hasReplacedFile {
 		if err := l.syncDirectory(&l.usage); err != nil {
 			return err
 		}
