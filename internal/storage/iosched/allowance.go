@@ -3,15 +3,11 @@ package iosched
 import (
 	"math"
 	"time"
-
-	"pacelog/internal/load"
 )
 
 const (
 	// guaranteedShare of the device's time is allowed however late the commits are.
 	guaranteedShare = 0.15
-	// toleratedLateShare of the commits may be late before the allowance falls. The WAL's period gives way first.
-	toleratedLateShare = 2 * allowedLateShare
 	// allowanceGain is the relative growth of the allowance per second. It falls up to maxDecreaseFactor times as fast.
 	allowanceGain = 0.3
 	// maxAllowanceBurst is the idle time for which the allowance keeps credit. It covers a WAL write, which jobs wait for.
@@ -26,10 +22,9 @@ type allowance struct {
 	tickTime  time.Duration
 }
 
-// observeCommits takes the commits since its previous call.
-func (a *allowance) observeCommits(now time.Duration, commits load.CommitCounts) {
-	lateShare := float64(commits.Late) / float64(max(commits.Total, 1))
-	exponent := allowanceGain * min(now-a.tickTime, maxObservedTime).Seconds() * (1 - min(lateShare/toleratedLateShare, maxDecreaseFactor))
+// observeLateness takes the result of lateness.getExcess.
+func (a *allowance) observeLateness(now time.Duration, excess float64) {
+	exponent := allowanceGain * min(now-a.tickTime, maxObservedTime).Seconds() * (1 - min(excess, maxDecreaseFactor))
 	a.share, a.tickTime = min(max(a.share*math.Exp(exponent), guaranteedShare), 1), now
 }
 

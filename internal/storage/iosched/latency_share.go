@@ -11,8 +11,8 @@ const (
 	minLatencyShare     = 0.15
 	initialLatencyShare = 0.5
 	maxLatencyShare     = 0.8
-	// allowedLateShare of the appends may be late, because the latency target is a p99.
-	allowedLateShare = 0.005
+	// allowedLateShare of the appends may be late. The WAL's period so gives way before the allowance.
+	allowedLateShare = toleratedLateShare / 2
 	// latencyShareGain is the growth of the share per second. It falls up to maxDecreaseFactor times as fast.
 	latencyShareGain  = 0.06
 	maxDecreaseFactor = 12
@@ -30,11 +30,11 @@ type latencyShare struct {
 	tickTime, commitTime, writeTime time.Duration // of the latest of each
 }
 
-// observeCommits takes the commits since its previous call.
-func (l *latencyShare) observeCommits(now time.Duration, commits load.CommitCounts) {
-	if commits.Total > 0 {
+// observeLateness takes the result of lateness.getExcess.
+func (l *latencyShare) observeLateness(now time.Duration, excess float64, hasCommits bool) {
+	if hasCommits {
 		l.commitTime = now
-		l.lowerShare(min(now-l.tickTime, maxObservedTime), float64(commits.Late)/float64(commits.Total))
+		l.lowerShare(min(now-l.tickTime, maxObservedTime), excess*toleratedLateShare)
 	}
 	l.tickTime = now
 }

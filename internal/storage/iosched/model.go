@@ -17,11 +17,11 @@ const (
 // initialDevice is a slow disk. The first fit replaces it.
 var initialDevice = load.Device{BytesPerSecond: 24 << 20, RequestTime: 200 * time.Microsecond, SyncTime: time.Millisecond}
 
-// work is what occupies a device. A job or a WAL write counts as one request.
+// work is what occupies a device. A job or a WAL write counts as at least one request.
 type work struct{ byteCount, requestCount, syncCount float64 }
 
 func getWork(usage vfs.Usage) work {
-	return work{float64(usage.ReadBytes + usage.WrittenBytes), 1, float64(usage.SyncCount)}
+	return work{float64(usage.ReadBytes + usage.WrittenBytes), max(float64(usage.RequestCount), 1), float64(usage.SyncCount)}
 }
 
 func (w *work) addShare(other work, share float64) {

@@ -23,9 +23,14 @@ const (
 	// maxYieldingPressure is the pressure from which a class no longer yields, because admission would slow appends.
 	maxYieldingPressure = load.BacklogThreshold
 	// yieldDuration is how long deferrable classes yield after appends have waited for admission, or an awaited job was late.
-	yieldDuration   = 100 * time.Millisecond
-	activityTimeout = time.Second
-	never           = time.Duration(math.MaxInt64)
+	yieldDuration = 100 * time.Millisecond
+	// loopDelayAverageCount is the number of ticks over which their delay is averaged.
+	loopDelayAverageCount = 32
+	activityTimeout       = time.Second
+	// The least shares with which a backfill starts.
+	backfillStartAllowance    = 0.6
+	backfillStartLatencyShare = 0.4
+	never                     = time.Duration(math.MaxInt64)
 )
 
 // Status is a snapshot for reports.
@@ -48,16 +53,19 @@ type Status struct {
 
 // Scheduler belongs to the loop.
 type Scheduler struct {
-	loop      loop.Loop
-	queues    [ClassCount]classQueue
-	model     model
-	throttle  throttle
-	wal       walState
-	latency   latencyShare
-	allowance allowance
-	status    Status
+	loop           loop.Loop
+	queues         [ClassCount]classQueue
+	model          model
+	throttle       throttle
+	wal            walState
+	wasBackfilling bool
+	lateness       lateness
+	latency        latencyShare
+	allowance      allowance
+	status         Status
 
 	load              load.Load
+	meanLoopDelay     time.Duration
 	budget            load.Budget // the disk's
 	maxOperationBytes atomic.Int64
 
@@ -103,9 +111,17 @@ func (s *Scheduler) SubmitJob(job Job) {
 // ObserveLoad is called in each tick. Deferrable classes yield while appends wait for admission.
 func (s *Scheduler) ObserveLoad(current load.Load) {
 	now := s.loop.Now()
-	s.latency.observeCommits(now, current.Commits)
-	s.allowance.observeCommits(now, current.Commits)
+	isBackfilling := s.IsClassActive(BackfillRead) || s.IsClassActive(BackfillWrite)
+	if isBackfilling && !s.wasBackfilling {
+		// What the load's own late commits have taken from the shares says nothing about the backfill.
+		s.allowance.share, s.latency.share = max(s.allowance.share, backfillStartAllowance), max(s.latency.share, backfillStartLatencyShare)
+	}
+	s.wasBackfilling = isBackfilling
+	excess := s.lateness.getExcess(now, current.Commits, isBackfilling)
+	s.latency.observeLateness(now, excess, current.Commits.Total > 0)
+	s.allowance.observeLateness(now, excess)
 	s.load, s.budget = current, current.GetDiskBudget()
+	s.meanLoopDelay += (min(current.LoopDelay, current.Budget.Target) - s.meanLoopDelay) / loopDelayAverageCount
 	if current.IsSaturated() {
 		s.yieldEndTime = now + yieldDuration
 	}

@@ -15,6 +15,10 @@ const (
 	laggingPressure  = 0.08
 	// maxPeriodShare of the latency target bounds the period, because the node does not see the commits that it delays as a follower.
 	maxPeriodShare = 0.33
+	// Late commits shorten the period only until syncs take maxSyncShare, or it is minPeriodShare of the target. Beyond that, they
+	// would gain little and take the disk from all other work.
+	maxSyncShare   = 0.3
+	minPeriodShare = 0.2
 	// minJobShare of a sync's time is left to jobs after each write, even if the writes alone miss the latency target.
 	minJobShare = 0.125
 	// walAverageCount is the number of writes over which their time is averaged.
@@ -23,6 +27,8 @@ const (
 	ambientStep = 0.05
 	// foreignDelaySlope makes all of the ambient delay count from 1.5 times Budget.Disk.
 	foreignDelaySlope = 3
+	// handoffCount is how often an operation waits for a processor: once for its thread, and once for the loop.
+	handoffCount = 2
 	// stallFactor times the ambient delay is rare unless the device has stalled.
 	stallFactor = 4
 )
@@ -45,9 +51,15 @@ type walState struct {
 }
 
 // getForeignDelay returns the part of the ambient delay that surely arises outside the device. Up to Budget.Disk it may be an
-// error of the model, which a larger window would confirm.
+// error of the model, which a larger window would confirm, unless the loop's timers are late too.
 func (s *Scheduler) getForeignDelay() time.Duration {
-	return min(foreignDelaySlope*max(s.wal.ambientDelay-s.load.Budget.Disk, 0), s.wal.ambientDelay)
+	inferred := min(foreignDelaySlope*max(s.wal.ambientDelay-s.load.Budget.Disk, 0), s.wal.ambientDelay)
+	return max(inferred, s.getHandoffDelay())
+}
+
+// getHandoffDelay returns how long an operation waits for processors, by the delay of the loop's timers.
+func (s *Scheduler) getHandoffDelay() time.Duration {
+	return handoffCount * s.meanLoopDelay
 }
 
 // GetWALDelay returns how long the next WAL write should wait. The completion of a job can shorten that, because the WAL
@@ -78,7 +90,8 @@ func (s *Scheduler) getBusyWALPeriod() time.Duration {
 	syncTime := s.model.device.SyncTime + s.model.device.RequestTime
 	maxPeriod := min(scaleDuration(s.budget.Target, s.latency.share)-s.getOverrunTime()-s.wal.meanTime,
 		scaleDuration(s.load.Budget.Target, maxPeriodShare*s.load.GetDiskFactor()))
-	return max(min(scaleDuration(syncTime, s.load.GetDiskFactor()/s.getSyncShare()), maxPeriod), 0)
+	maxPeriod = max(maxPeriod, min(scaleDuration(syncTime, 1/maxSyncShare), scaleDuration(s.budget.Target, minPeriodShare)))
+	return min(scaleDuration(syncTime, s.load.GetDiskFactor()/s.getSyncShare()), maxPeriod)
 }
 
 // getSyncShare spends the appends' latency on fewer syncs only as far as other work needs the time.
@@ -110,7 +123,7 @@ func (s *Scheduler) ObserveWALDone(usage vfs.Usage) {
 	now, w := s.loop.Now(), &s.wal
 	s.advanceClock(now)
 	w.isWriting, w.finishedStartTime, w.endTime = false, w.startTime, now
-	s.latency.observeWrite(now, w.heldTime+now-w.startTime, s.budget.Target, w.heldTime > 0)
+	s.latency.observeWrite(now, w.heldTime+now-w.startTime-stallFactor*s.getForeignDelay(), s.budget.Target, w.heldTime > 0)
 	w.meanTime += (getWork(usage).getTime(s.model.device) - w.meanTime) / walAverageCount
 	s.status.WALUsage.Add(usage)
 	s.throttle.chargeBytes(usage.WrittenBytes)

@@ -11,6 +11,8 @@ const (
 	overrunShare = 0.5
 	// ambientShare is the part of the ambient delay that jobs may add to it.
 	ambientShare = 0.8
+	// handoffShare is that of the waits for processors. Below 1, jobs could never show a higher bandwidth than the model has.
+	handoffShare = 1.2
 	// jobTimeFactor times the overrun is the device time from which submitters derive the size of their jobs.
 	jobTimeFactor = 1.5
 	// initialWindowBytes may be in progress on a device that has been idle.
@@ -30,8 +32,7 @@ func (s *Scheduler) getOverrunTime() time.Duration {
 // next WAL write, so the device stays busy although that write finds it nearly empty. During a write it is only the overrun,
 // because the write's sync is a separate request that would wait behind the jobs.
 func (s *Scheduler) getRoomTime(now time.Duration, class Class) time.Duration {
-	// A job that waits for a processor does not occupy the device, and a foreign writer must not take all of it.
-	window := s.getOverrunTime() + scaleDuration(s.getForeignDelay(), ambientShare)
+	window := s.getOverrunTime() + s.getForeignWindow()
 	if !s.wal.isWriting {
 		window += max(s.getNextWALTime()-now, 0)
 	} else if now-s.wal.startTime > s.wal.meanTime+s.getOverrunTime()+stallFactor*s.getForeignDelay() {
@@ -42,6 +43,12 @@ func (s *Scheduler) getRoomTime(now time.Duration, class Class) time.Duration {
 		window += scaleDuration(max(s.wal.meanTime, s.budget.Disk), pressureFactor*pressure*pressure)
 	}
 	return window - s.queuedTime + s.getHeadProgress(now)
+}
+
+// getForeignWindow widens the window, because a job that waits for a processor does not occupy the device, and a foreign writer
+// must not take all of it.
+func (s *Scheduler) getForeignWindow() time.Duration {
+	return max(scaleDuration(s.getForeignDelay(), ambientShare), scaleDuration(s.getHandoffDelay(), handoffShare))
 }
 
 // getHeadProgress returns the device time that the oldest job in the window has probably had. Only a completion proves more.
@@ -67,7 +74,7 @@ func (s *Scheduler) hasRoom(now time.Duration, class Class) bool {
 // learned or a throttle's budget is about to end. From idleness, it grows with each completion.
 func (s *Scheduler) getProvenBytes() int64 {
 	longestWindow := max(s.getBusyWALPeriod(), s.wal.meanTime) + s.getOverrunTime()
-	return initialWindowBytes + int64(s.recentRate*(2*longestWindow.Seconds()+ambientShare*s.getForeignDelay().Seconds()))
+	return initialWindowBytes + int64(s.recentRate*(2*(longestWindow+s.getHandoffDelay())+s.getForeignWindow()).Seconds())
 }
 
 // getRatePeriod returns the time constant of recentRate, which covers several WAL writes.

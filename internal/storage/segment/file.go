@@ -36,7 +36,7 @@ func (f dataFile) readAfter(prefix []byte, start, end int64) ([]byte, error) {
 	alignedStart, prefixBytes := start&^(vfs.Alignment-1), int64(vfs.AlignUp(len(prefix)))
 	buffer := vfs.NewUninitializedBuffer(int(prefixBytes + end - alignedStart))
 	size, err := f.file.ReadAt(buffer[prefixBytes:], alignedStart)
-	f.usage.ReadBytes += int64(size)
+	f.usage.Add(vfs.Usage{ReadBytes: int64(size), RequestCount: 1})
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
@@ -47,7 +47,7 @@ func (f dataFile) readAfter(prefix []byte, start, end int64) ([]byte, error) {
 }
 
 func (f dataFile) write(buffer []byte, position int64) error {
-	f.usage.WrittenBytes += int64(len(buffer))
+	f.usage.Add(vfs.Usage{WrittenBytes: int64(len(buffer)), RequestCount: 1})
 	_, err := f.file.WriteAt(buffer, position)
 	return err
 }

@@ -62,6 +62,8 @@ type Usage struct {
 	ReadBytes    int64
 	WrittenBytes int64
 	SyncCount    int64
+	// RequestCount is the reads and writes, as far as the operation counts them.
+	RequestCount int64
 }
 
 // Add accumulates other.
@@ -69,6 +71,7 @@ func (u *Usage) Add(other Usage) {
 	u.ReadBytes += other.ReadBytes
 	u.WrittenBytes += other.WrittenBytes
 	u.SyncCount += other.SyncCount
+	u.RequestCount += other.RequestCount
 }
 
 // AlignUp rounds size up to a multiple of Alignment.

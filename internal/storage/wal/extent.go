@@ -52,7 +52,7 @@ func ReadExtents(
 			return nil, fmt.Errorf("retained WAL file %s: %w", path, err)
 		}
 		for index, read := range reads {
-			usage.ReadBytes += int64(len(read.Buffer))
+			usage.Add(vfs.Usage{ReadBytes: int64(len(read.Buffer)), RequestCount: 1})
 			for _, extent := range extents[:extentCounts[index]] {
 				destination = extent.appendContent(destination, read)
 			}
