@@ -85,6 +85,14 @@ func (r *testReplica) GetSources() (sources []Source) {
 	return sources
 }
 
+func (r *testReplica) VisitRetained(offset int64, visit func(*segment.Batch) bool) {
+	for index := range r.unflushed {
+		if data := r.unflushed[index].Data; data.GetBaseOffset() == offset && visit(&r.unflushed[index]) {
+			offset = data.GetNextOffset()
+		}
+	}
+}
+
 func (r *testReplica) FlushBatches() {
 	r.node.loop.After(10*time.Millisecond, func() {
 		r.writeBatches(r.unflushed)

@@ -7,8 +7,12 @@ import (
 	"pacelog/internal/ids"
 )
 
-// sampleLifetime is how long a peer's latest round trip counts.
-const sampleLifetime = 500 * time.Millisecond
+const (
+	// sampleLifetime is how long a peer's latest round trip counts.
+	sampleLifetime = 500 * time.Millisecond
+	// A queue stands if no sample has escaped it for standingTickCount ticks with samples.
+	standingTickCount = 8
+)
 
 type pathDelay struct {
 	baseline   time.Duration // the round trip without queueing
@@ -26,6 +30,11 @@ type delayEstimator struct {
 	// otherwise hold the windows at their minimum.
 	jitter         time.Duration
 	smallTickCount int // consecutive ticks with small windows
+	// lowestDelays are the least queueing delays of the samples in the latest ticks, newest first.
+	lowestDelays  [standingTickCount]time.Duration
+	hasSample     bool          // in this tick
+	baseRoundTrip time.Duration // of the previous tick
+	meanDelay     time.Duration
 }
 
 // recordSample lets the baseline rise only if isUnloaded, or a standing queue would become part of it.
@@ -41,6 +50,12 @@ func (d *delayEstimator) recordSample(now time.Duration, peer ids.Node, roundTri
 	} else if isUnloaded {
 		path.baseline += difference / 16
 	}
+	delay := max(roundTrip-path.baseline, 0)
+	if !d.hasSample {
+		copy(d.lowestDelays[1:], d.lowestDelays[:])
+		d.lowestDelays[0], d.hasSample = delay, true
+	}
+	d.lowestDelays[0] = min(d.lowestDelays[0], delay)
 }
 
 // getQueueDelay returns the median over peers: a queue on this node's link delays all of them, while a
@@ -53,15 +68,24 @@ func (d *delayEstimator) getBaseRoundTrip(now time.Duration) time.Duration {
 	return d.getMedian(now, func(path *pathDelay) time.Duration { return path.baseline })
 }
 
-// updateJitter learns up to maxJitter from queueDelay, while the windows are too small to cause it.
-func (d *delayEstimator) updateJitter(queueDelay, maxJitter time.Duration, areWindowsSmall bool) {
+// takeOwnDelay is called in each tick with the results of getQueueDelay and getBaseRoundTrip, and returns the part that bulk transfers may have caused.
+// Jitter of any size can be learned, because it spares some samples and a standing queue spares none.
+func (d *delayEstimator) takeOwnDelay(queueDelay, baseRoundTrip time.Duration, areWindowsSmall bool) time.Duration {
+	d.hasSample = false
+	if !areWindowsSmall { // jitter is relative to the baselines, which a transfer lets fall to the very lowest samples
+		d.jitter += max(d.baseRoundTrip-baseRoundTrip, 0)
+	}
+	d.baseRoundTrip = baseRoundTrip
+	d.meanDelay += (queueDelay - d.meanDelay) / 64
 	if areWindowsSmall {
 		d.smallTickCount++
-		d.jitter = min(d.jitter+(queueDelay-d.jitter)/time.Duration(min(8+d.smallTickCount/4, 32)), maxJitter)
+		d.jitter += (queueDelay - d.jitter) / time.Duration(min(8+d.smallTickCount/4, 32))
+		d.meanDelay = max(d.meanDelay, d.jitter)
 	} else {
 		d.smallTickCount = 0
-		d.jitter -= d.jitter / 2048 // a window that shrinks again measures it anew
+		d.jitter = min(d.jitter-d.jitter/2048, 2*d.meanDelay) // a window that shrinks again measures it anew
 	}
+	return max(queueDelay-d.jitter, min(slices.Min(d.lowestDelays[:]), queueDelay))
 }
 
 func (d *delayEstimator) getMedian(now time.Duration, getValue func(*pathDelay) time.Duration) time.Duration {

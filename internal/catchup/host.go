@@ -37,6 +37,8 @@ type Replica interface {
 	GetRedundancy() int
 	// IsUrgent reports that the replica leads, or that a read waits for a gap.
 	IsUrgent() bool
+	// VisitRetained visits consecutive committed batches in memory, from the one that contains offset, until visit returns false.
+	VisitRetained(offset int64, visit func(*segment.Batch) bool)
 	// FlushBatches asks for the committed batches in memory to be written to the store soon.
 	FlushBatches()
 	// SyncStore makes durable what has been written to the store, and then calls done.

@@ -19,8 +19,7 @@ func TestJitterDoesNotHoldTheWindowAtItsMinimum(t *testing.T) {
 		queue := time.Duration(max(0, w.bytes-1<<20) / linkBytesPerSecond * float64(time.Second))
 		jitter := time.Duration(random.ExpFloat64() * float64(7*time.Millisecond))
 		w.wasFull = true
-		estimator.updateJitter(queue+jitter, jitterBudgetFactor*targetDelay, w.isSmall())
-		w.adjustSize(max(queue+jitter-estimator.jitter, 0), targetDelay)
+		w.adjustSize(estimator.takeOwnDelay(queue+jitter, 0, w.isSmall()), targetDelay)
 		totalBytes += w.bytes
 	}
 	require.InDelta(t, 1<<20, totalBytes/tickCount, 512<<10, "the path holds 1 MiB, and each further MiB is a queue of 10 ms")

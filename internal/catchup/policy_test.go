@@ -53,12 +53,12 @@ func TestChoosePlan(t *testing.T) {
 
 func TestPriorityOrder(t *testing.T) {
 	ordered := []priority{
-		getPriority(true, 2, 1000*mebibyte, 0),
-		getPriority(false, 1, 500*mebibyte, 0),
-		getPriority(false, 2, 100_000*mebibyte, redundancyAgingPeriod),
-		getPriority(false, 2, mebibyte, 0),
-		getPriority(false, 2, 20*mebibyte, 9*sizeAgingPeriod),
-		getPriority(false, 2, 3*mebibyte, 0),
+		getPriority(true, 2, 1000*mebibyte, 0, 0),
+		getPriority(false, 1, 500*mebibyte, 0, 0),
+		getPriority(false, 2, 100_000*mebibyte, 0, redundancyAgingPeriod),
+		getPriority(false, 2, mebibyte, 0, 0),
+		getPriority(false, 2, 20*mebibyte, 0, 9*sizeAgingPeriod),
+		getPriority(false, 2, 3*mebibyte, 0, 0),
 	}
 	for index := range len(ordered) - 1 {
 		require.True(t, ordered[index].isBefore(ordered[index+1]), index)
@@ -69,11 +69,11 @@ func TestPriorityOrder(t *testing.T) {
 func TestImportantGapDoesNotWaitForLessImportantStreams(t *testing.T) {
 	running := make([]priority, maxStreamCount)
 	for index := range running {
-		running[index] = getPriority(false, 2, mebibyte, 0)
+		running[index] = getPriority(false, 2, mebibyte, 0, 0)
 	}
-	require.False(t, canStartStream(getPriority(false, 2, 1, 0), running))
-	require.True(t, canStartStream(getPriority(false, 2, 1, 0), running[1:]))
-	require.True(t, canStartStream(getPriority(true, 2, mebibyte, 0), running))
+	require.False(t, canStartStream(getPriority(false, 2, 1, 0, 0), running))
+	require.True(t, canStartStream(getPriority(false, 2, 1, 0, 0), running[1:]))
+	require.True(t, canStartStream(getPriority(true, 2, mebibyte, 0, 0), running))
 }
 
 func TestWindowStaysBetweenFloorAndCap(t *testing.T) {

@@ -139,6 +139,9 @@ func (r *receiver) handleTick(now time.Duration) {
 	r.sendExternalRequests()
 	if len(r.backfills) == 0 || now == r.tickTime {
 		r.tickTime, r.meter, r.retrialCount = now, load.RateMeter{}, 0
+		for _, speed := range r.sourceSpeeds {
+			speed.splitRetryCount = 0
+		}
 		return
 	}
 	r.tickTime = now
@@ -283,7 +286,7 @@ func (r *receiver) updatePlan(b *backfill, replica Replica) {
 	if b.stream != nil && (!hasPlan || chosen.source != current) {
 		r.closeStream(b)
 	}
-	b.priority = getPriority(replica.IsUrgent(), replica.GetRedundancy(), b.getRemainingBytes(), r.loop.Now()-b.addedTime)
+	b.priority = getPriority(replica.IsUrgent(), replica.GetRedundancy(), b.getRemainingBytes(), r.window.getBytes(), r.loop.Now()-b.addedTime)
 	if isOnCriticalPath(b.getRemainingBytes(), r.remainingBytes) && r.remainingBytes > 0 {
 		b.priority.agedBytes = -float64(b.getRemainingBytes()) // first in its tier, and the largest first
 	}

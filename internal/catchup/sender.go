@@ -86,20 +86,17 @@ func (s *sender) handleQuery(peer ids.Node, query *message) {
 	if replica := s.findReplica(query.group, query.replicaID); replica != nil {
 		store := replica.AcquireStore()
 		reply.estimate = store.EstimateRange(query.offsets)
-		heldEnd := reply.estimate.End
-		if part, isFound := store.FindPart(query.offsets); isFound && part.Start > query.offsets.Start {
+		storedEnd := reply.estimate.End
+		extendEstimate(&reply.estimate, replica, store.GetCoverage(), query.offsets.End)
+		if part, isFound := store.FindPart(query.offsets); isFound && reply.estimate.End == query.offsets.Start {
 			reply.offsets.Start = part.Start // in case no source holds the start
 			reply.estimate = store.EstimateRange(reply.offsets)
+			storedEnd = reply.estimate.End
 		}
 		if reply.estimate.StoredBytes >= 2*minSplitBytes {
-			reply.splitOffset = store.FindSplitOffset(segment.Range{Start: reply.offsets.Start, End: reply.estimate.End})
+			reply.splitOffset = store.FindSplitOffset(segment.Range{Start: reply.offsets.Start, End: storedEnd})
 		}
 		replica.ReleaseStore()
-		if heldEnd < query.offsets.End && !slices.ContainsFunc(replica.GetGaps(), func(gap segment.Range) bool {
-			return gap.Start <= heldEnd && heldEnd < gap.End
-		}) {
-			replica.FlushBatches()
-		}
 	}
 	s.sendMessage(peer, reply)
 }
@@ -252,13 +249,22 @@ func (s *sender) readBlocks(stream *outboundStream, readBytes int64) {
 	if len(stream.blocks) == 0 {
 		stream.version = getStoreVersion(store)
 	}
+	stored := store.EstimateRange(offsets)
+	var recent []segment.Batch
+	if stored.End == offsets.Start {
+		recent = listRecentBatches(replica, offsets, readBytes)
+	}
 	var blocks []segment.Block
 	var err error
 	replica.GetScheduler(iosched.BackfillRead).SubmitJob(iosched.Job{
 		Class:          iosched.BackfillRead,
-		EstimatedBytes: int(min(readBytes, store.EstimateRange(offsets).RawBytes)), // many gaps are far smaller than a request
+		EstimatedBytes: int(min(readBytes, stored.RawBytes)), // many gaps are far smaller than a request
 		Run: func() (usage vfs.Usage) {
-			blocks, usage, err = store.ReadSpanBlocks(offsets, int(readBytes))
+			if len(recent) > 0 {
+				blocks, err = store.EncodeRange(recent, offsets)
+			} else {
+				blocks, usage, err = store.ReadSpanBlocks(offsets, int(readBytes))
+			}
 			store.RaiseAppendTimes(blocks)
 			return usage
 		},

@@ -23,6 +23,9 @@ const (
 	// Only sources that deliver, and at similar speeds, share a gap. Otherwise the planner moves all of it to the faster one.
 	maxSplitSpeedRatio = 1 / (1 - minSwitchGain)
 	maxSplitWait       = 50 * time.Millisecond
+	// An idle source that was slower gets another part after splitRetryDelay, doubling up to maxRetrialCount times. Its speed was
+	// that of one stream among many, and often that of small gaps.
+	splitRetryDelay = time.Second
 )
 
 // findPart returns the part of the group's backfill that covers offset, or nil if the group has none.
@@ -94,6 +97,11 @@ func (r *receiver) splitLargestGap() {
 		group: largest.group, addedTime: largest.addedTime, lastSource: ids.NoNode, offers: slices.Clone(largest.offers),
 		minOffset: splitOffset, nextPart: largest.nextPart,
 	}
+	for _, speed := range r.sourceSpeeds {
+		if speed.isSplitRetryDue(r.loop.Now()) {
+			speed.bytes, speed.seconds, speed.splitRetryCount = 0, 0, speed.splitRetryCount+1
+		}
+	}
 	r.backfills, largest.nextPart = append(r.backfills, added), added
 	r.refreshBackfill(largest)
 	r.startStreams() // the earlier part keeps its source, which has read ahead
@@ -111,11 +119,22 @@ func (r *receiver) findSplitOffset(b *backfill) int64 {
 	margin := (b.gap.End - b.gap.Start) / 5
 	for _, c := range r.getCandidates(b) {
 		isIdle := !slices.ContainsFunc(r.running, func(other *backfill) bool { return other.stream.source == c.Node })
-		speedRatio := c.bytesPerSecond / r.getSourceSpeed(stream.source)
 		if isIdle && c.splitOffset > b.gap.Start+margin && c.splitOffset < b.gap.End-margin && c.canServe(c.splitOffset) &&
-			max(speedRatio, 1/speedRatio) <= maxSplitSpeedRatio {
+			r.canShareGap(c, stream.source) {
 			return c.splitOffset
 		}
 	}
 	return 0
+}
+
+func (r *receiver) canShareGap(idle candidate, current ids.Node) bool {
+	speedRatio := idle.bytesPerSecond / r.getSourceSpeed(current)
+	if speed := r.sourceSpeeds[idle.Node]; speedRatio < 1 && speed != nil && speed.isSplitRetryDue(r.loop.Now()) {
+		return true
+	}
+	return max(speedRatio, 1/speedRatio) <= maxSplitSpeedRatio
+}
+
+func (s *sourceSpeed) isSplitRetryDue(now time.Duration) bool {
+	return s.timeoutCount == 0 && now-s.sampleTime > splitRetryDelay<<min(s.splitRetryCount, maxRetrialCount)
 }

@@ -47,3 +47,11 @@ func TestSplitGapOutlastsEitherSource(t *testing.T) {
 		c.requireComplete()
 	}
 }
+
+func TestSourceThatWasSlowAtTheStartSharesALargeGap(t *testing.T) {
+	t.Parallel()
+	c := newSplitCluster(t, 2)
+	c.receiver.engine.receiver.recordSourceSpeed(leaderID, mebibyte, time.Second)
+	require.Less(t, c.runUntilIdle(), singleSourceDuration*8/10)
+	c.requireComplete()
+}

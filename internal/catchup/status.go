@@ -20,7 +20,8 @@ type Status struct {
 	EstimatedSeconds  float64 `json:"estimated_seconds"`
 	InflightBytes     int64   `json:"inflight_bytes"`
 	PeakInflightBytes int64   `json:"peak_inflight_bytes"`
-	WindowBytes       int64   `json:"window_bytes"` // the pacer's limit on requested bytes
+	WindowBytes       int64   `json:"window_bytes"`      // the pacer's limit on requested bytes
+	SendWindowBytes   int64   `json:"send_window_bytes"` // its limit on sent, unconfirmed bytes
 	ReceivedBytes     int64   `json:"received_bytes"`
 	SnapshotBytes     int64   `json:"snapshot_bytes"` // the part of ReceivedBytes that was compacted
 	SentBytes         int64   `json:"sent_bytes"`
@@ -61,6 +62,7 @@ func (e *Engine) GetStatus() Status {
 	status := r.totals
 	status.GroupCount, status.InflightBytes, status.WindowBytes = len(r.backfillsByGroup), r.getInflightBytes(), r.window.getBytes()
 	status.SentBytes, status.RemainingBytes = e.sender.sentBytes, r.getRemainingBytes()
+	status.SendWindowBytes = e.sender.window.getBytes()
 	if status.GroupCount > 0 {
 		status.BytesPerSecond = r.meter.PerSecond
 		status.EstimatedSeconds = estimateSeconds(status.RemainingBytes, status.BytesPerSecond)

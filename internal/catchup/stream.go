@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// minRequestBytes covers the error of a small gap's estimate.
+	minRequestBytes = 32 << 10
 	// maxPipelineDepth bounds the unanswered requests of a stream.
 	maxPipelineDepth = 16
 	// A stream times out after minStreamTimeout without an answer, doubling with each consecutive
@@ -75,9 +77,10 @@ func (s *inboundStream) isServedBy(source Source) bool {
 
 // sourceSpeed is a decaying sum of what a source delivered and of the time spent waiting for it.
 type sourceSpeed struct {
-	bytes, seconds float64
-	sampleTime     time.Duration
-	timeoutCount   int // since the last block
+	bytes, seconds  float64
+	sampleTime      time.Duration
+	timeoutCount    int // since the last block
+	splitRetryCount int
 	// longestWait is the longest time that an answer took. It halves with each speedLifetime.
 	longestWait time.Duration
 }
@@ -196,7 +199,8 @@ func (r *receiver) sendRequests() {
 			r.closeStream(b)
 			continue
 		}
-		bytes := max(getChunkBytes(r.window, b.disk, iosched.BackfillWrite), stream.blockBytes, min(stream.blockBytes*9/8, r.window.maxBytes))
+		chunkBytes := min(getChunkBytes(r.window, b.disk, iosched.BackfillWrite), max(2*b.plan.bytes, minRequestBytes))
+		bytes := max(chunkBytes, stream.blockBytes, min(stream.blockBytes*9/8, r.window.maxBytes))
 		if !r.hasRoom(bytes) {
 			return
 		}

@@ -67,6 +67,6 @@ func (w *window) adjustSize(queueDelay, targetDelay time.Duration) {
 
 // limitToThroughput bounds the window to what bytesPerSecond moves in cycleTime. The link is at least that
 // fast, so no burst waits longer, even if the window last grew when the disk was the bottleneck.
-func (w *window) limitToThroughput(bytesPerSecond float64, cycleTime time.Duration) {
-	w.bytes = min(w.bytes, max(bytesPerSecond*cycleTime.Seconds(), initialWindowBytes))
+func (w *window) limitToThroughput(bytesPerSecond float64, cycleTime time.Duration, minBytes float64) {
+	w.bytes = min(w.bytes, max(bytesPerSecond*cycleTime.Seconds(), minBytes))
 }

@@ -250,3 +250,14 @@ func (r *Replica) GetRecentStart() int64 {
 	}
 	return r.state.NextOffset
 }
+
+// VisitRetained is VisitRecent for the batches that are in the store, or will be.
+func (r *Replica) VisitRetained(offset int64, visit func(*segment.Batch) bool) {
+	batches := r.recent.getFrom(offset)
+	for index := range batches {
+		if current := &batches[index]; current.start > offset || current.isOptional || !visit(&current.Batch) {
+			return
+		}
+		offset = batches[index].end
+	}
+}

@@ -33,6 +33,7 @@ func loadGeneratedScenario(tb testing.TB, seed uint64) (scenario, string) {
 	limits, workload := generated.Limits, generated.Workloads[0]
 	return newScenario(setQueueDisk(float64(*limits.DiskRate), *limits.SyncLatency), func(s *scenario) {
 		s.queueCosts.RequestTime, s.linkBytesPerSecond = *limits.RequestTime, float64(*limits.NetworkRate)
+		s.memoryBytes = 4 << 30 // the default on a large machine
 		s.oneWayDelay, s.jitter = *limits.Delay, 2**limits.Jitter
 		s.nodeCount, s.replicaCount, s.groupCount, s.tailCount = generated.NodeCount, generated.ReplicaCount, generated.GroupCount, generated.TailCount
 		s.topicConfig = map[string]string{controller.CleanupPolicySetting: "compact"}

@@ -2,6 +2,7 @@ package catchupmodel
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -38,7 +39,7 @@ func (m *machine) startProcess() (err error) {
 	m.loop = &timedLoop{Loop: c.clock.NewLoop(), machine: m}
 	m.loop.GetBatchDelay = c.drawSchedulingDelay
 	config := node.Config{
-		ID: m.id, DataDirectory: "/", Seeds: c.seeds, Rack: fmt.Sprint((m.id - 1) % 3), MemoryLimitBytes: memory.BaseLimitBytes,
+		ID: m.id, DataDirectory: "/", Seeds: c.seeds, Rack: fmt.Sprint((m.id - 1) % 3), MemoryLimitBytes: cmp.Or(c.memoryBytes, memory.BaseLimitBytes),
 		PeerAddress: fmt.Sprint(m.id), KafkaAddress: fmt.Sprint("kafka:", m.id), HTTPAddress: fmt.Sprint("http:", m.id),
 	}
 	m.node, err = node.Open(config, node.Environment{

@@ -17,6 +17,7 @@ var seed = flag.Uint("seed", 1, "of BenchmarkCatchUp, below 256")
 // scenario is the hardware of each machine, the live load and the backlog.
 type scenario struct {
 	nodeCount, replicaCount int
+	memoryBytes             int64
 	returningNodes          []ids.Node
 
 	queueCosts          load.Device // zero unless the disk has one queue
@@ -105,6 +106,12 @@ func setHotGroup(s *scenario) {
 	s.backlogBytes, s.absence, s.keySpace = 0, 25*time.Second, 200_000
 }
 
+// setNoisyRack returns two of six nodes whose hosts miss the latency target by themselves, but have disks and links to spare.
+func setNoisyRack(s *scenario) {
+	s.nodeCount, s.returningNodes, s.groupCount, s.linkBytesPerSecond = 6, []ids.Node{3, 6}, 600, 10e9/8
+	s.schedulingDelay, s.jitter, s.absence = 6*time.Millisecond, 8*time.Millisecond, 8*time.Second
+}
+
 // newScenario applies options to the lab's default profile under kernel limits.
 func newScenario(options ...option) scenario {
 	s := scenario{
@@ -148,6 +155,7 @@ func listRows() []row {
 		{"slow-link", newScenario(func(s *scenario) { s.linkBytesPerSecond = 500e6 / 8 })},
 		{"jitter", newScenario(func(s *scenario) { s.oneWayDelay, s.jitter = 1500*time.Microsecond, 3*time.Millisecond })},
 		{"replay", newScenario(setCompressible, func(s *scenario) { s.replayCount = 1 })},
+		{"noisy-rack", newScenario(setSSD, setNoisyRack)},
 		{"ssd", newScenario(setSSD, func(s *scenario) { s.linkBytesPerSecond = 10e9 / 8 })},
 	}
 }

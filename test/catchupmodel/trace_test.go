@@ -28,7 +28,7 @@ func (c *cluster) traceNodes() {
 	var printLines func()
 	printLines = func() {
 		c.clock.After(tracePeriod, printLines)
-		fmt.Printf("%.0f s: p50 %v, p99 %v\n", (c.clock.Now() - c.restartTime).Seconds(),
+		fmt.Printf("%.1f s: p50 %v, p99 %v\n", (c.clock.Now() - c.restartTime).Seconds(),
 			getQuantile(c.tracedLatencies, 0.5).Round(time.Millisecond), getQuantile(c.tracedLatencies, 0.99).Round(time.Millisecond))
 		c.tracedLatencies = nil
 		for index, m := range c.machines {
@@ -62,6 +62,9 @@ func formatReport(report *node.Report, previous iosched.Status) string {
 		formatUsage("wal", disk.WALUsage, previous.WALUsage))
 	for class, usage := range disk.UsageByClass {
 		line += formatUsage(iosched.Class(class).String(), usage, previous.UsageByClass[class])
+	}
+	if disk.UsageByClass[iosched.BackfillRead] != previous.UsageByClass[iosched.BackfillRead] {
+		line += fmt.Sprintf("; send window %d KB", catchUp.SendWindowBytes/1000)
 	}
 	if !report.IsReady || catchUp.GroupCount > 0 {
 		line += fmt.Sprintf("; of %d replicas %d count, %d in step; %d gaps of %.1f MB, window %d KB", report.ReplicaCount, report.QuorumCount,
