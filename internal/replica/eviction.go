@@ -184,14 +184,14 @@ func (r *Replica) MayLoadProducer(data batch.Batch, named *NamedProducer) bool {
 		return false
 	}
 	incoming := newProducerSequence(data, 0, named, 0)
-	return incoming.isIdempotent() && r.pendingProducers[incoming.key] == nil && r.producers.byKey[incoming.key] == nil &&
+	return incoming.isIdempotent() && r.pendingProducers[incoming.key] == nil && r.producers.byKey.findProducer(incoming.key) == nil &&
 		incoming.key.id <= r.state.evictions.maxID
 }
 
 // findCommitted returns the committed state of a producer, or nil. The caller does not modify it. The error is
 // ErrProducerLoading or ErrProducerUnavailable.
 func (r *Replica) findCommitted(key producerKey) (*producer, error) {
-	if p := r.producers.byKey[key]; p != nil || !r.HasEvictedProducers() || key.id > r.state.evictions.maxID {
+	if p := r.producers.byKey.findProducer(key); p != nil || !r.HasEvictedProducers() || key.id > r.state.evictions.maxID {
 		return p, nil
 	}
 	record, err := r.evicted.FindRecord(key.toStoreKey())

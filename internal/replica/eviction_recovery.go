@@ -16,7 +16,7 @@ import (
 // has evicted but cannot serve from a file.
 func (t *producerTable) addUnwrittenProducers(source *producerstore.Store) {
 	source.VisitUnwritten(func(record *producerstore.Record) {
-		if p, _, err := decodeEvicted(record); err == nil && t.byKey[p.key] == nil {
+		if p, _, err := decodeEvicted(record); err == nil && t.byKey.findProducer(p.key) == nil {
 			*t.getOrCreate(p.key) = *p
 		}
 	})
@@ -109,7 +109,7 @@ func (r *Replica) RestoreScannedProducers(scanned SharedState) (isDone bool, err
 }
 
 func (r *Replica) restoreScannedProducer(scanned *producer) error {
-	if r.producers.byKey[scanned.key] != nil || r.pendingProducers[scanned.key] != nil {
+	if r.producers.byKey.findProducer(scanned.key) != nil || r.pendingProducers[scanned.key] != nil {
 		return nil
 	}
 	var surviving *producer

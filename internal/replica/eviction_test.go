@@ -84,8 +84,8 @@ func TestEvictionTakesTheOldestProducersInBoundedSteps(t *testing.T) {
 		require.Less(t, h.GetProducerCount(), count)
 		require.GreaterOrEqual(t, h.GetProducerCount(), max(count-maxEvictionLength, limit/2))
 	}
-	require.Contains(t, h.producers.byKey, producerKey{id: 0})
-	require.NotContains(t, h.producers.byKey, producerKey{id: 1})
+	require.NotNil(t, h.producers.byKey.findProducer(producerKey{id: 0}))
+	require.Nil(t, h.producers.byKey.findProducer(producerKey{id: 1}))
 	require.Equal(t, Outcome{BaseOffset: 1, IsDuplicate: true}, h.appendKafka(1, 0, 0, 1))
 }
 

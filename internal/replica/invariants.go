@@ -50,6 +50,6 @@ func (t *producerTable) checkInvariants() error {
 	}
 	return errors.Join(
 		invariant.CheckTotal("producers.nameBytes", t.nameBytes, nameBytes),
-		invariant.CheckTotal("the length of producers.byKey", len(t.byKey), len(t.list)),
+		invariant.CheckTotal("the length of producers.byKey", t.byKey.count, len(t.list)),
 	)
 }

@@ -147,18 +147,16 @@ func (p *producer) checkSequence(s *producerSequence) *Outcome {
 // producerTable is the committed producers that are not evicted, in the order in which they entered it.
 type producerTable struct {
 	list      []*producer
-	byKey     map[producerKey]*producer
+	byKey     producerIndex
 	nameBytes int
 }
 
 func (t *producerTable) getOrCreate(key producerKey) *producer {
-	p := t.byKey[key]
+	p := t.byKey.findProducer(key)
 	if p == nil {
-		if t.byKey == nil {
-			t.byKey = map[producerKey]*producer{}
-		}
 		p = &producer{key: key}
-		t.list, t.byKey[key] = append(t.list, p), p
+		t.list = append(t.list, p)
+		t.byKey.addProducer(p)
 		t.nameBytes += len(key.name)
 	}
 	return p
@@ -202,15 +200,12 @@ func (t *producerTable) deleteMatching(isMatch func(*producer) bool) {
 		if !isMatch(p) {
 			return false
 		}
-		delete(t.byKey, p.key)
+		t.byKey.removeProducer(p)
 		t.nameBytes -= len(p.key.name)
 		return true
 	})
-	if len(t.list) < cap(t.list)/4 { // Neither a map nor a slice releases memory by itself.
-		t.list, t.byKey = slices.Clone(t.list), make(map[producerKey]*producer, len(t.list))
-		for _, p := range t.list {
-			t.byKey[p.key] = p
-		}
+	if len(t.list) < cap(t.list)/4 {
+		t.list = slices.Clone(t.list)
 	}
 }
 

@@ -231,7 +231,7 @@ func (r *Replica) recordPending(data batch.Batch, incoming *producerSequence, in
 	if pending == nil {
 		pending = pendingProducerPool.Get().(*producer)
 		*pending = producer{key: incoming.key}
-		if committed := r.producers.byKey[incoming.key]; committed != nil {
+		if committed := r.producers.byKey.findProducer(incoming.key); committed != nil {
 			*pending = *committed
 		}
 		r.pendingProducers[incoming.key] = pending

@@ -26,7 +26,7 @@ func TestTruncatedScanKeepsTheNewestProducers(t *testing.T) {
 	scanProducers(t, state, 5*keptCount)
 	require.True(t, state.IsTruncated())
 	for id := range int64(keptCount) {
-		require.Contains(t, state.replica.producers.byKey, producerKey{id: id})
+		require.NotNil(t, state.replica.producers.byKey.findProducer(producerKey{id: id}))
 	}
 }
 

@@ -318,7 +318,7 @@ type ActiveProducer struct {
 func (r *Replica) ListActiveProducers() (producers []ActiveProducer) {
 	for _, open := range r.state.open.list {
 		active := ActiveProducer{ID: open.ProducerID, Epoch: open.Epoch, LastSequence: -1, LastTime: -1, TransactionOffset: open.GetFirstOffset()}
-		if p := r.producers.byKey[producerKey{id: open.ProducerID}]; p != nil && p.epoch == int64(open.Epoch) {
+		if p := r.producers.byKey.findProducer(producerKey{id: open.ProducerID}); p != nil && p.epoch == int64(open.Epoch) {
 			active.LastSequence, active.LastTime = int32((p.getNextSequence()-1)&sequenceMask), p.lastTime
 		}
 		producers = append(producers, active)
