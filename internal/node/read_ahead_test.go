@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/batch"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/flush"
 	"pacelog/internal/storage/iosched"
@@ -51,11 +49,7 @@ func TestFetchesOfManyGroupsFindTheirReadAheadsInAnyOrder(t *testing.T) {
 			delayedCount := countDelayedFetches(t, 512<<20, groupCount, partBytes, reorderParts)
 			require.LessOrEqual(t, delayedCount, groupCount/4, "a fetch waits only at first, or if the replay limit rises")
 
-			var err error
-			if delayedCount = countDelayedFetches(t, 64<<20, 40, 128<<10, reorderParts); delayedCount > 2 {
-				err = fmt.Errorf("with 64 MiB, %d of 40 fetches wait for the disk", delayedCount)
-			}
-			expectedtest.RequireFailure(t, err, "wait for the disk")
+			require.LessOrEqual(t, countDelayedFetches(t, 64<<20, 40, 128<<10, reorderParts), 2, "fetches of 40 that wait with 64 MiB")
 		})
 	}
 }

@@ -20,6 +20,8 @@ type coldSelection struct {
 	servedBytes int
 	readyBytes  int // read ahead for parts that have not been visited
 	aheadBytes  int
+	// hasUnservedPart is set from the first part that is not served. A client may list that one first in its next fetch.
+	hasUnservedPart bool
 }
 
 // collectPart serves the part at index within limitBytes, reads it ahead, or both. It returns about how many bytes
@@ -28,7 +30,8 @@ func (c *coldSelection) collectPart(index, limitBytes, collectedBytes int, isFir
 	r, s := c.read, c.read.service
 	g, part := r.parts[index].group, &r.request.Groups[index]
 	if c.maxBytes == 0 {
-		c.maxBytes = s.CatchUp.TakeReplayBytes()
+		// The next response is read ahead before this one has released its own read-aheads.
+		c.maxBytes = min(s.CatchUp.TakeReplayBytes(), s.Limits.ColdReadBytes/2)
 		for later := index; later < len(r.parts) && len(s.readAheads) > 0; later++ {
 			c.readyBytes += c.getReadyBytes(later)
 		}
@@ -38,7 +41,8 @@ func (c *coldSelection) collectPart(index, limitBytes, collectedBytes int, isFir
 	c.readyBytes -= readyBytes
 	isServed := isFirst || (readyBytes > 0 && c.servedBytes < c.maxBytes) ||
 		(!c.isMostlyReady && c.servedBytes+c.readyBytes < c.maxBytes)
-	isNext := c.aheadBytes < c.maxBytes
+	isNext := c.aheadBytes < c.maxBytes || !isServed && !c.hasUnservedPart
+	c.hasUnservedPart = c.hasUnservedPart || !isServed
 	remaining := segment.Range{Start: part.NextOffset, End: r.request.getReadEnd(part)}
 	readBytes := min(limitBytes, c.maxBytes)
 	switch {
