@@ -97,6 +97,12 @@ func Decode(encoded []byte) ([]byte, error) {
 	return columnar.AppendDecoded(nil, encoded[sizeBytes:], int(rawBytes))
 }
 
+// GetRawBytes returns the size of Decode's result, or at most columnar.MaxRawBytes for an invalid encoding.
+func GetRawBytes(encoded []byte) int {
+	rawBytes, _ := binary.Uvarint(encoded)
+	return int(min(rawBytes, columnar.MaxRawBytes))
+}
+
 // GetPayload returns the part of an encoding that is the payload of a columnar block.
 func GetPayload(encoded []byte) []byte {
 	_, sizeBytes := binary.Uvarint(encoded)

@@ -91,6 +91,16 @@ func (e *Entry) GetColumnar() []byte {
 	return largebatch.GetPayload(e.compressed.encoded)
 }
 
+// CountColumnarBytes returns what a follower has to decode from columns when it steps m.
+func (m *Message) CountColumnarBytes() (rawBytes int) {
+	for i := range m.Entries {
+		if compressed := &m.Entries[i].compressed; compressed.isColumnar {
+			rawBytes += largebatch.GetRawBytes(compressed.encoded)
+		}
+	}
+	return rawBytes
+}
+
 // DiscardDictionary keeps the data of all entries so far out of later entries.
 func (g *Group) DiscardDictionary() { g.compressor.Reset() }
 

@@ -12,6 +12,9 @@ import (
 // maxInboxBytes is the size of the queued messages from which they do not wait for the end of a cycle.
 const maxInboxBytes = 1 << 20
 
+// columnarBytesPerWork are decoded in about the time of one message; see group.Shard.AddWork.
+const columnarBytesPerWork = 1 << 10
+
 // ReceiveRaftMessage consumes one consensus message of a frame, which a busy node queues for its shard.
 func (d *Driver) ReceiveRaftMessage(p *peers.Peer, r *wire.Reader) {
 	id := ids.Group(r.GetUint())
@@ -20,19 +23,20 @@ func (d *Driver) ReceiveRaftMessage(p *peers.Peer, r *wire.Reader) {
 		return
 	}
 	d.Batching.CountMessage(d.decoded.Kind)
-	if !d.shouldQueueMessage(id) {
+	columnarBytes := d.decoded.CountColumnarBytes()
+	if !d.shouldQueueMessage(id, columnarBytes) {
 		d.handleMessage(p, id, &d.decoded)
 		return
 	}
 	w, body := d.workers[d.Groups.GetShard(id).Index], body[:len(body)-len(r.Buffer)]
 	w.inbox = append(w.inbox, queuedMessage{p, p.BootID, id, body})
-	w.shard.AddWork(max(1, len(d.decoded.Entries)))
+	w.shard.AddWork(max(1, len(d.decoded.Entries)) + columnarBytes/columnarBytesPerWork)
 	d.inboxBytes += len(body)
 }
 
 // shouldQueueMessage is false for the metadata group, because all shards read that replica.
-func (d *Driver) shouldQueueMessage(id ids.Group) bool {
-	return id != ids.MetadataGroup && (d.inboxBytes > 0 || d.UsesShards)
+func (d *Driver) shouldQueueMessage(id ids.Group, columnarBytes int) bool {
+	return id != ids.MetadataGroup && (d.inboxBytes > 0 || d.UsesShards || columnarBytes > 0)
 }
 
 // IsShardRunDue reports that RunShards must not wait for the end of a cycle.
