@@ -32,18 +32,20 @@ type Engine struct {
 	receiver *receiver
 	sender   *sender
 	pacer    pacer
+	walDisk  *iosched.Scheduler
 }
 
-// NewEngine returns an idle engine. It uses disk only to apply options.
+// NewEngine returns an idle engine. disk is that of the WAL.
 func NewEngine(eventLoop loop.Loop, host Host, disk *iosched.Scheduler, logger *slog.Logger, options Options) *Engine {
 	shared := &environment{loop: eventLoop, host: host, logger: logger, options: options}
 	if options.getFixedWindowBytes() > 0 {
 		disk.DisablePacing(iosched.BackfillRead)
 		disk.DisablePacing(iosched.BackfillWrite)
 	}
-	e := &Engine{environment: shared, pacer: newPacer(options.getFixedWindowBytes())}
+	e := &Engine{environment: shared, walDisk: disk, pacer: newPacer(options.getFixedWindowBytes())}
 	e.receiver = newReceiver(shared, &e.pacer.receiveWindow)
 	e.sender = &sender{environment: shared, window: &e.pacer.sendWindow, pendingReads: map[readPosition][]pendingRead{}}
+	e.sender.lateness.requestTimes = map[ids.Node]time.Duration{}
 	e.SetMaxInflightBytes(defaultMaxInflightBytes)
 	return e
 }
@@ -99,6 +101,8 @@ func (e *Engine) HandleMessage(peer ids.Node, payload []byte) {
 		e.sender.handleReceipt(peer, &m)
 	case kindClose:
 		e.sender.handleClose(peer, &m)
+	case kindLateness:
+		e.walDisk.ObservePeerLateness(peer, decodeLateness(&m))
 	case kindOffer:
 		e.receiver.handleOffer(peer, &m)
 	case kindChunk:
@@ -135,6 +139,7 @@ func (e *Engine) HandleTick(current load.Load) {
 	e.pacer.adjustLimits(now, current, e.sender.sentBytes, e.receiver.totals.ReceivedBytes, e.receiver.areDisksBacklogged())
 	e.receiver.handleTick(now)
 	e.sender.handleTick(now)
+	e.sender.reportLateness(now, e.walDisk)
 }
 
 // sendMessage sends a message without blocks. It avoids the bulk lane, where it would wait for chunks.

@@ -14,13 +14,14 @@ type messageKind byte
 // A receiver queries the sources, chooses among their offers, and pipelines requests on a stream. The
 // source keeps the stream's position, because only it knows where its blocks end.
 const (
-	kindQuery   messageKind = iota + 1 // receiver: what can you send of offsets?
-	kindOffer                          // source: estimate for offsets, and streamCount
-	kindRequest                        // receiver: send the next blocks of stream, at most byteCount
-	kindChunk                          // source: blocks, in answer to all requests through sequence
-	kindReceipt                        // receiver: the chunks through sequence have left the network
-	kindRefusal                        // source: the next offset of stream is not available here
-	kindClose                          // receiver: forget stream
+	kindQuery    messageKind = iota + 1 // receiver: what can you send of offsets?
+	kindOffer                           // source: estimate for offsets, and streamCount
+	kindRequest                         // receiver: send the next blocks of stream, at most byteCount
+	kindChunk                           // source: blocks, in answer to all requests through sequence
+	kindReceipt                         // receiver: the chunks through sequence have left the network
+	kindRefusal                         // source: the next offset of stream is not available here
+	kindClose                           // receiver: forget stream
+	kindLateness                        // source, to other members: its commits per second as stream, and their lateness as sequence
 	kindLimit
 )
 

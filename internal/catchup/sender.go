@@ -47,6 +47,7 @@ type sender struct {
 	streams   []*outboundStream // least recently served first
 	sentBytes int64
 	diskLimit diskLimit
+	lateness  latenessReporter
 
 	pendingReads map[readPosition][]pendingRead // oldest first
 	unsent       []unsentBlocks                 // oldest first
@@ -114,6 +115,7 @@ func (s *sender) handleRequest(peer ids.Node, request *message) {
 			disk: replica.GetScheduler(iosched.BackfillRead),
 		}
 		s.streams = append(s.streams, stream)
+		s.recordMembers(stream)
 	}
 	stream.activeTime = s.loop.Now()
 	if request.sequence <= stream.lastSequence || len(stream.requests) >= maxPipelineDepth {

@@ -58,6 +58,7 @@ type Scheduler struct {
 	model          model
 	throttle       throttle
 	wal            walState
+	shared         sharedLateness
 	wasBackfilling bool
 	lateness       lateness
 	latency        latencyShare
@@ -117,8 +118,8 @@ func (s *Scheduler) ObserveLoad(current load.Load) {
 		s.allowance.share, s.latency.share = max(s.allowance.share, backfillStartAllowance), max(s.latency.share, backfillStartLatencyShare)
 	}
 	s.wasBackfilling = isBackfilling
-	excess := s.lateness.getExcess(now, current.Commits, isBackfilling)
-	s.latency.observeLateness(now, excess, current.Commits.Total > 0)
+	excess, hasCommits := s.shared.combineExcess(now, s.lateness.getExcess(now, current.Commits, isBackfilling), current.Commits.Total)
+	s.latency.observeLateness(now, excess, hasCommits)
 	s.allowance.observeLateness(now, excess)
 	s.load, s.budget = current, current.GetDiskBudget()
 	s.meanLoopDelay += (min(current.LoopDelay, current.Budget.Target) - s.meanLoopDelay) / loopDelayAverageCount
