@@ -28,6 +28,7 @@ func (s *scenario) spreadSegments(target *server) {
 	target.fullDirectory = ""
 	paths := target.listSegmentPaths(target.getIncarnation())
 	require.True(s.t, strings.HasPrefix(paths[0], "/data-") && strings.HasPrefix(paths[len(paths)-1], "/disk2/"), paths)
+	require.Equal(s.t, 1, target.process.report.Directories[0].StoreCount+target.process.report.Directories[1].StoreCount, "the catalog has no target")
 }
 
 func TestRebuildReusesTheRemainingDirectory(t *testing.T) {
@@ -45,7 +46,7 @@ func TestRebuildReusesTheRemainingDirectory(t *testing.T) {
 }
 
 // The WAL is current, so no peer can contradict the node.
-func TestKeyOfARolledBackSecondaryDoesNotReturn(t *testing.T) {
+func TestRolledBackSecondaryStartsANewIncarnation(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		restored := s.followers[0]

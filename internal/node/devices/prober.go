@@ -14,8 +14,9 @@ import (
 const (
 	// ProbeInterval is the age from which an earlier state of one data directory is detected.
 	ProbeInterval = time.Second
-	// probeTimeout is when an unfinished probe counts as a failure of its disk.
-	probeTimeout = 15 * time.Second
+	// A probe that lasts while maxSkippedCount more are due counts as a failure of its disk. Unlike a timeout, that excludes a
+	// pause of the process. It must be short, because the WAL fills while the flush hangs.
+	maxSkippedCount = 3
 )
 
 // Dependencies is everything outside this package that it may call.
@@ -32,41 +33,45 @@ type Prober struct {
 	*process.Context
 	Dependencies
 
-	// startTimes has the start of each secondary's running probe, or 0.
-	startTimes []time.Duration
+	probes []probe // one per secondary
+}
+
+type probe struct {
+	isRunning    bool
+	skippedCount int
 }
 
 // Init must precede any other call.
 func (p *Prober) Init(context *process.Context, dependencies Dependencies) {
 	p.Context, p.Dependencies = context, dependencies
-	p.startTimes = make([]time.Duration, len(dependencies.Schedulers.all)-1)
+	p.probes = make([]probe, len(dependencies.Schedulers.all)-1)
 }
 
 // IsActive reports a running probe.
 func (p *Prober) IsActive() bool {
-	return slices.ContainsFunc(p.startTimes, func(startTime time.Duration) bool { return startTime != 0 })
+	return slices.ContainsFunc(p.probes, func(current probe) bool { return current.isRunning })
 }
 
 // TickProbes starts those that are due.
 func (p *Prober) TickProbes() {
-	if len(p.startTimes) == 0 || !p.IsDue(ProbeInterval, 0) {
+	if len(p.probes) == 0 || !p.IsDue(ProbeInterval, 0) {
 		return
 	}
 	for index, tracker := range p.Directory.GetTrackers() {
-		if startTime := p.startTimes[index]; startTime == 0 {
+		if current := &p.probes[index]; !current.isRunning {
 			p.startProbe(index, tracker)
-		} else if p.Now()-startTime > probeTimeout {
-			p.Disk.RecordDiskError(index+1, fmt.Errorf("a sync has stalled for more than %s", probeTimeout))
+		} else if current.skippedCount++; current.skippedCount >= maxSkippedCount {
+			p.Disk.RecordDiskError(index+1, fmt.Errorf("a sync has stalled for %s", maxSkippedCount*ProbeInterval))
 		}
 	}
 }
 
 func (p *Prober) startProbe(index int, tracker *datadir.Tracker) {
-	startTime, sequence := max(p.Now(), 1), p.WAL.GetSyncedSequence()
-	p.startTimes[index] = startTime
+	startTime, sequence := p.Now(), p.WAL.GetSyncedSequence()
+	p.probes[index] = probe{isRunning: true}
 	var err error
 	p.Loop.Go(func() { err = tracker.AdvancePosition(sequence) }, func() {
-		if p.startTimes[index] = 0; err == nil {
+		if p.probes[index].isRunning = false; err == nil {
 			p.Schedulers.all[index+1].ObserveProbe(startTime)
 		} else if !vfs.IsOutOfSpace(err) {
 			p.Disk.RecordDiskError(index+1, err)

@@ -84,18 +84,22 @@ func (m *Monitor) MeasureDisks() {
 
 // divertError reports whether err only shows that a secondary is out of space. Its stores then go on elsewhere.
 func (m *Monitor) divertError(err error) bool {
-	if m.Disks.Span == nil || !vfs.IsOutOfSpace(err) || m.Disks.Span.FindFailedDisk(err) == spanfs.Primary {
+	if m.Disks.Span == nil || !vfs.IsOutOfSpace(err) {
 		return false
 	}
-	s := &m.spaces[m.Disks.Span.FindFailedDisk(err)]
+	disk := m.Disks.Span.FindFailedDisk(err, spanfs.Primary)
+	if disk == spanfs.Primary {
+		return false
+	}
+	s := &m.spaces[disk]
 	s.freeBytes, s.hasRoom, s.outOfSpaceTime = 0, false, m.Now()+outOfSpaceMemory
 	m.Stores.BalanceStores()
 	return true
 }
 
-// RecordDiskError is RecordStoreError for a failure of a whole secondary.
+// RecordDiskError is RecordStoreError for the probe of a secondary, which also writes to the primary.
 func (m *Monitor) RecordDiskError(disk int, err error) {
-	member := m.Disks.Members[disk]
+	member := m.Disks.Members[m.Disks.Span.FindFailedDisk(err, disk)]
 	if m.storeError == nil {
 		m.Logger.Error("a data directory has failed", "path", member.Path, "id", member.FormatID(), "error", err)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/vfs"
@@ -54,9 +55,10 @@ func (s *Manager) countDataFiles(directory string) ([]int, error) {
 	return s.Disks.Span.CountDataFiles(directory)
 }
 
-// chooseDisk keeps an opened store on the disk that has most of its files, if that has room.
+// chooseDisk keeps an opened store on the disk that has most of its files, if that has room. The metadata group
+// stays with the WAL, because a catalog with a gap cannot be recovered.
 func (s *Manager) chooseDisk(g *group.Group, fileCounts []int) {
-	if fileCounts == nil {
+	if fileCounts == nil || g.ID == ids.MetadataGroup {
 		return
 	}
 	weights, disk := s.Disk.GetWeights(), slices.Index(fileCounts, slices.Max(fileCounts))
@@ -94,7 +96,7 @@ func (s *Manager) removeFromDisk(g *group.Group) {
 	}
 }
 
-// CountStores returns how many open stores create their files on disk. It is 0 on a node with one disk.
+// CountStores returns how many open stores of data groups create their files on disk. It is 0 on a node with one disk.
 func (s *Manager) CountStores(disk int) int { return len(s.storesByDisk[disk]) }
 
 // BalanceStores follows each change of the disks' weights.

@@ -27,6 +27,7 @@ var mutations = []mutation{
 	{"move-quarantined-file-without-majority", []edit{{"node/reuse", "t.candidate.isReleased || isHeld", "true"}}},
 	{"run-superseded-command", []edit{{"controller", "expected != nil && c.changeLog.mayNameSince(", "false && c.changeLog.mayNameSince("}}},
 	{"vote-with-wiped-disk", []edit{ignoreWitness, {"node/datadir", "d.Random.Uint64()|1", "1"}}},
+	{"keep-rolled-back-directory", []edit{{"node/datadir", "case t.position.count < witnessed.count:", "case false:"}}},
 	{"vote-with-rolled-back-disk", []edit{ignoreWitness}},
 	{"vote-with-restored-copy", []edit{{"node/rollback", "isCopy: fileID != newest.fileID || len(markers) > 1", "isCopy: false"}}},
 	{"vote-below-the-floor", []edit{{"node/rollback", "g.LowerVoteFloor(longest.logEnd)", "g.LowerVoteFloor(raft.LogEnd{})"}}},

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -68,11 +69,18 @@ func (t *tree) GetPhysicalPath(disk int, name string) string {
 	return path.Join(t.roots[disk].Path, name)
 }
 
-// FindFailedDisk returns the disk whose physical path err names, or Primary.
-func (t *tree) FindFailedDisk(err error) int {
-	pathErr, isFound := errors.AsType[*fs.PathError](err)
-	for disk := Primary + 1; isFound && disk < len(t.roots); disk++ {
-		if strings.HasPrefix(pathErr.Path, t.roots[disk].Path+"/") {
+// FindFailedDisk returns the disk whose physical path err names, or defaultDisk if it names none.
+func (t *tree) FindFailedDisk(err error, defaultDisk int) int {
+	var failedPath string
+	if pathErr, isFound := errors.AsType[*fs.PathError](err); isFound {
+		failedPath = pathErr.Path
+	} else if linkErr, isFound := errors.AsType[*os.LinkError](err); isFound {
+		failedPath = linkErr.Old
+	} else {
+		return defaultDisk
+	}
+	for disk := Primary + 1; disk < len(t.roots); disk++ {
+		if strings.HasPrefix(failedPath+"/", t.roots[disk].Path+"/") {
 			return disk
 		}
 	}
