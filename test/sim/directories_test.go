@@ -59,7 +59,7 @@ func TestRolledBackSecondaryStartsANewIncarnation(t *testing.T) {
 		restored.cutPower()
 		restored.restoreDirectory("/disk2", snapshot)
 		restored.start()
-		require.NotEqual(t, incarnation, restored.getIncarnation())
+		s.waitUntil("a new incarnation", 5*time.Second, func() bool { return restored.getIncarnation() != incarnation && restored.getIncarnation() != 0 })
 	})
 }
 
