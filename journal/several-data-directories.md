@@ -14,7 +14,8 @@ The segments are nearly all of the bytes, and all of a catch-up's writes.
 | Files striped over the disks | Not built. A job could not be charged to one device before it runs. |
 | **One tree over all disks, and a target disk per store** | Chosen. A store changes its target by sealing its files, and copies nothing. Recovery, reuse and the quarantine did not change. |
 
-Only numbered files leave the primary. A store never replaces one by name, so no rename has to be atomic across disks, except that of a whole store in a recovery. It gets an intent file.
+Only numbered files of data groups leave the primary. The catalog's did at first, but one with a gap cannot be recovered, so a single node would have been lost with any disk.
+A store never replaces one by name, so no rename has to be atomic across disks, except that of a whole store in a recovery. It gets an intent file.
 
 The costs:
 
@@ -28,7 +29,7 @@ The costs:
 
 | Option | Verdict |
 |---|---|
-| Its ranges become gaps, and the node keeps voting with its WAL | Not built. It is right for a lost disk but not for an older one: that brings back a key whose tombstone the others have purged, and no peer can contradict a current WAL. `TestKeyOfARolledBackSecondaryDoesNotReturn` has the case. |
+| Its ranges become gaps, and the node keeps voting with its WAL | Not built. It is right for a lost disk. An older one could bring back a key whose tombstone the others have purged, and no peer can contradict a current WAL. That is reasoning only: two scripts with the check disabled did not make the key return. |
 | **A new incarnation, for both** | Chosen. It is the path of a damaged WAL, and reuse takes the surviving files by renaming them. Groups with one replica need `group recover`, even if they lost nothing. |
 
 A missing directory is refused rather than rebuilt, because the usual cause is a mount. The flag that abandons it takes the directory's ID. A boolean that stayed in a unit file would hide the next failed mount.
@@ -44,7 +45,31 @@ The primary takes what no secondary has room for, so "the node is full" still re
 The exception is a disk that is added to a full node: while a secondary has room, a quarter of the reserve suffices for the WAL.
 A store that leaves a disk seals its growing files. Otherwise 1,000 stores could write another 16 GB into a reserve of 1 GiB.
 
+## A hung secondary
+
+The rename also probes the disk. With a timeout of 15 s, `fsfreeze` of one secondary filled the WAL first. The longest gap between acknowledgements in that run, which had other faults too, was 8.4 s.
+With 3 s, and no other fault, it was 0.7 s, and the slowest append took 1.3 s (6,000 appends/s, `memory-limit` 128 MiB, single runs).
+
+## Catch-up
+
+Node 3 of three has one, two or four ext4 loop devices, each limited by the kernel to 50 MB/s of writes. It returns to 24 groups with about 735 MiB of incompressible backlog (Zipf 0.8),
+beside 2,000 appends/s of 1 KB. The time runs from its start to `/readyz`, on six cores, three alternating runs each.
+
+| Disks | Seconds | Limit of the fullest disk | Limit with an even split | p99 of the appends, ms |
+|---|---|---|---|---|
+| 1 | 16.3, 16.2, 15.8 | 16.4, 16.2, 15.9 | The same | 5.1, 2.0, 3.8 |
+| 2 | 9.2, 8.5, 9.0 | 9.2, 8.6, 8.8 | 8.2, 8.0, 8.0 | 2.7, 2.8, 2.7 |
+| 4 | 4.5, 5.1, 5.2 | 4.3, 4.8, 5.1 | 4.0, 3.9, 4.0 | 3.6, 3.3, 5.2 |
+
+A limit is the allocated size of the stores afterwards, divided by the rate, so it is slightly too high. The fullest disk sets the time, which is 6 to 31% above an even split: stores are placed
+by count, before their size is known, and one group fills only one disk at a time. Choosing the target by the backlog of each disk's scheduler would close that distance, at the price of more reads that are charged to the wrong disk. It was not built.
+
 ## Checks
+
+On real processes with ext4 loop devices, under verified load: 16 kills, a block-level snapshot of one secondary, a lazy unmount, a frozen file system and a replaced primary lost none of 346,764 records.
+The rebuild after the snapshot reused 129 MB and fetched 20 MB. One group took 755 MB on disks of 574 and 365 MiB without a refusal, filled both, and continued after a third was added.
+
+Seed 2351 showed an older fault, with one directory: a failed `open` of the absent file `fenced` counted as a damaged one, so the quarantine looked empty until the next start. The file's existence is now checked.
 
 A quarter of the simulator's seeds give the servers one to three directories. 600 further seeds with that forced on all passed.
 

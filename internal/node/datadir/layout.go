@@ -55,7 +55,8 @@ func (d *Directory) ListIncarnationDirectories() ([]string, error) {
 func (d *Directory) ListQuarantined(current Identity) (quarantined []string, err error) {
 	directories, err := d.ListIncarnationDirectories()
 	for _, directory := range directories {
-		if d.readFence(directory) != nil {
+		if fence, fenceErr := d.readFence(directory); fence != nil || fenceErr != nil {
+			err = errors.Join(err, fenceErr)
 			continue
 		}
 		stored, readErr := d.ReadIdentity(directory)

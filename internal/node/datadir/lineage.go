@@ -98,16 +98,23 @@ func (d *Directory) fenceIncarnations() error {
 }
 
 // readFence returns nil unless an incarnation's directory is fenced. It blocks.
-func (d *Directory) readFence(directory string) *Fence {
-	content, err := vfs.ReadSmallFile(d.FS, path.Join(directory, fenceFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
+func (d *Directory) readFence(directory string) (*Fence, error) {
+	filePath := path.Join(directory, fenceFileName)
+	content, err := vfs.ReadSmallFile(d.FS, filePath)
 	var fence Fence
-	if err != nil || json.Unmarshal(content, &fence) != nil {
-		return &Fence{}
+	if err == nil && json.Unmarshal(content, &fence) == nil {
+		return &fence, nil
 	}
-	return &fence
+	if !errors.Is(err, fs.ErrNotExist) {
+		_, err = d.FS.GetFileID(filePath) // a failed open does not show that the file exists
+	}
+	switch {
+	case err == nil:
+		return &Fence{}, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	}
+	return nil, err
 }
 
 // FencedDirectory is an incarnation's directory that only an operator deletes.
@@ -120,7 +127,8 @@ type FencedDirectory struct {
 func (d *Directory) ListFenced() (fenced []FencedDirectory, err error) {
 	directories, err := d.ListIncarnationDirectories()
 	for _, directory := range directories {
-		if fence := d.readFence(directory); fence != nil {
+		fence, fenceErr := d.readFence(directory)
+		if err = errors.Join(err, fenceErr); fence != nil {
 			fenced = append(fenced, FencedDirectory{directory, *fence})
 		}
 	}

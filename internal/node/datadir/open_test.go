@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"path"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,6 +38,24 @@ func TestOnlyDamageStartsANewIncarnation(t *testing.T) {
 	quarantined, err := third.ListQuarantined(third.GetIdentity())
 	require.NoError(t, err)
 	require.Equal(t, []string{first.GetCurrentDirectory()}, quarantined)
+}
+
+func TestIOErrorDoesNotHideAQuarantine(t *testing.T) {
+	f, disk := componenttest.NewFixture(t), memfs.New(1)
+	_, err := recoverDirectory(f, disk, nil)
+	require.NoError(t, err)
+	d, err := recoverDirectory(f, disk, vfs.ErrDamaged)
+	require.NoError(t, err)
+	disk.SetFaultHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.List {
+			return nil
+		}
+		return syscall.EIO
+	})
+	_, err = d.ListQuarantined(d.GetIdentity())
+	require.ErrorIs(t, err, syscall.EIO)
+	fenced, _ := d.ListFenced()
+	require.Empty(t, fenced)
 }
 
 func TestDirectoryOfAnotherNodeIsRefused(t *testing.T) {
