@@ -208,3 +208,4 @@ the two fixtures below that gained a miss share, had no second reader.
 | Two fixtures of `leadership/stepdown_test.go` | An overloaded node also has a miss share | Otherwise the cases without a transfer could not fail |
 | The simulator's checks | They skip the transaction coordinator's groups, and know markers and aborted records | No limit changed. The coordinator's availability is checked on real processes only |
 | `TestNewestPartitionsAreThoseThatNoOtherReplaces` | Two cases expected an answer although another partition may have removed a newer record | They expect a refusal. The answer after a growth is kept for a named partitioner |
+| `TestRemovedStoreIsDeletedAfterItsLastUse` | It uses a real scheduler, because a store now has that of its disk | The same assertions |
