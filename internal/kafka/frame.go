@@ -109,6 +109,7 @@ func (c *connection) readOrSkipFrame() ([]byte, *memory.Reservation, error) {
 func (c *connection) receiveUpload(reservation *memory.Reservation, upload memory.Upload) ([]byte, error) {
 	reader := c.stream
 	if upload.Size > maxSmallRequestBytes {
+		c.submitAppends() // their encoding overlaps this upload
 		reader = offLoopReader{c}
 	}
 	c.uploadMemory, c.uploadBytes = reservation, upload.Size

@@ -28,16 +28,21 @@ func newLargeBatchScenario(t *testing.T, clusterVersion version.Cluster) *largeB
 	return &largeBatchScenario{scenario: newScenarioOn(t, c)}
 }
 
-func (s *largeBatchScenario) appendBatch(minBytes int) {
+func (s *largeBatchScenario) buildBatch(minBytes int) batch.Batch {
 	var records []batch.Record
 	for size := 0; size < minBytes; {
 		value := fmt.Sprintf(`{"sequence":%d,"message":"the trailer door is closed","speed":%d}`, len(s.values), len(s.values)*7919%130)
 		records, s.values, size = append(records, batch.Record{Value: []byte(value)}), append(s.values, value), size+len(value)
 	}
+	return batch.Build(records)
+}
+
+func (s *largeBatchScenario) appendBatch(minBytes int) {
+	data := s.buildBatch(minBytes)
 	s.waitUntil("the group has a leader", func() bool { return s.findLeader() != nil })
 	s.awaitCall(func(done func(error)) {
 		s.findLeader().node.Append(&AppendRequest{
-			Group: testGroup, Batch: batch.Build(records), Timeout: time.Minute, Done: func(result AppendResult) { done(result.Err) },
+			Group: testGroup, Batch: data, Timeout: time.Minute, Done: func(result AppendResult) { done(result.Err) },
 		})
 	})
 }
@@ -95,4 +100,30 @@ func TestLargeBatchesSurviveReplayFailoverAndFlush(t *testing.T) {
 		coverage := m.getGroup().GetCoverage()
 		require.Greater(t, coverage.RawBytes, 10*coverage.StoredBytes, "node %d", m.id)
 	}
+}
+
+func TestAppendsOfAStreamKeepTheirOrderAroundEncodings(t *testing.T) {
+	t.Parallel()
+	s := newLargeBatchScenario(t, version.NewestCluster)
+	s.appendBatch(1)
+	stream, pendingCount := &Stream{}, 0
+	startOffset := s.findLeader().getGroup().GetState().NextOffset - int64(len(s.values))
+	for _, sizes := range [][]int{{largebatch.MinBytes}, {1}, {1, 700 << 10, 1, largebatch.MinBytes}, {1}} {
+		var requests []*AppendRequest
+		for _, size := range sizes {
+			expectedOffset := startOffset + int64(len(s.values))
+			requests = append(requests, &AppendRequest{
+				Group: testGroup, Batch: s.buildBatch(size), Stream: stream, Timeout: time.Minute,
+				Done: func(result AppendResult) {
+					require.NoError(t, result.Err)
+					require.Equal(t, expectedOffset, result.BaseOffset)
+					pendingCount--
+				},
+			})
+		}
+		pendingCount += len(requests)
+		s.findLeader().node.Append(requests...)
+	}
+	s.waitUntil("all appends are answered", func() bool { return pendingCount == 0 })
+	s.requireConvergence(s.values...)
 }

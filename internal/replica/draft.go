@@ -17,6 +17,9 @@ type Draft struct {
 // Wait must follow PrepareDraft, before the draft is used or its batch is modified.
 func (d Draft) Wait() { d.large.Wait() }
 
+// NeedsWait reports that Wait may block. The result does not depend on the progress of the encoding.
+func (d Draft) NeedsWait() bool { return d.large != nil }
+
 // PrepareDraft starts to compress a batch for its proposal. Any goroutine may call it. It may block for a batch of
 // largebatch.MinBytes or more.
 func (r *Replica) PrepareDraft(data batch.Batch) Draft {

@@ -27,8 +27,9 @@ type Service struct {
 	isWakeupScheduled bool
 	appendMonitor     appendMonitor
 
-	shards        []shardState // by their index
-	shardRunCount uint64
+	shards           []shardState // by their index
+	shardRunCount    uint64
+	encodingRequests map[groupSender][]*Request // see startAfterEncoding
 }
 
 // Init must precede any other call, and follow that of Groups.

@@ -37,17 +37,19 @@ func (s *Service) Append(requests ...*Request) {
 		}
 	}
 	for _, request := range requests {
-		request.draft.Wait()
+		if request.Stream == nil { // see startAfterEncoding
+			request.draft.Wait()
+		}
 	}
 	if len(requests) == 1 {
 		request := requests[0]
-		s.Loop.Post(func() { s.StartAppend(request) })
+		s.Loop.Post(func() { s.startAfterEncoding(request) })
 		return
 	}
 	copied := slices.Clone(requests)
 	s.Loop.Post(func() {
 		for _, request := range copied {
-			s.StartAppend(request)
+			s.startAfterEncoding(request)
 		}
 	})
 }
