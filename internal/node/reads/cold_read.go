@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// coldChunkBytes is about the most that one paced job reads from the disk.
+	// coldChunkBytes is about the most that one paced job reads from the disk, or up to fastChunkBytes if the disk's window
+	// holds two such jobs. Each job costs an open and several wakeups, or about as much as copying 200 kB.
 	coldChunkBytes = 384 << 10
+	fastChunkBytes = 1 << 20
 	// maxColdSlackBytes of unused capacity are left in a chunk. More remain if a large batch did not fit it.
 	maxColdSlackBytes = 128 << 10
 )
@@ -80,28 +82,37 @@ func (c *coldRead) readChunk() {
 		return
 	}
 	ratio := int(max(g.GetCoverage().RawBytes/max(g.GetCoverage().StoredBytes, 1), 1))
-	maxChunkBytes := coldChunkBytes * min(ratio, 6)
+	windowBytes := c.service.Stores.GetWindowBytes(g, iosched.ColdRead)
+	maxChunkBytes := max(coldChunkBytes*min(ratio, 6), int(min(windowBytes/2, fastChunkBytes)))
 	chunkBytes := max(1, min(c.limitBytes-c.bytes, maxChunkBytes))
 	c.service.coldBytes += chunkBytes
 	finishChunk := func(data [][]byte, nextOffset int64, err error) {
 		c.service.releaseColdBytes(chunkBytes)
-		if c.addChunk(data, nextOffset, err) && (c.bytes == 0 || c.limitBytes-c.bytes >= maxChunkBytes/2) {
+		if c.addChunk(data, nextOffset, err) && (c.bytes == 0 || c.limitBytes-c.bytes >= coldChunkBytes*min(ratio, 6)/2) {
 			c.readChunk()
 		} else {
 			c.finish()
 		}
 	}
 	var stored *segment.StoredRead
+	var payloads [][]byte
+	var payloadsEnd int64
 	job := &chunkJob{group: g, requested: requested, maxBytes: chunkBytes}
 	c.service.chunkJobs = append(c.service.chunkJobs, job)
 	c.service.Stores.RunStoreJob(g, iosched.ColdRead, chunkBytes/ratio,
 		func(store *segment.Store) (usage vfs.Usage, err error) {
 			job.startTime.Store(int64(c.service.Loop.Now()))
-			stored, usage, err = store.ReadStored(requested, chunkBytes)
+			if stored, usage, err = store.ReadStored(requested, chunkBytes); err == nil && stored.IsWithinLimit() {
+				payloads, payloadsEnd = stored.TakePayloads() // which saves the handoff to decodeChunk
+			}
 			return usage, err
 		}, func(err error) {
 			if job.isSettled = true; err != nil {
 				finishChunk(nil, 0, err)
+				return
+			}
+			if payloads != nil {
+				finishChunk(payloads, payloadsEnd, nil)
 				return
 			}
 			c.service.Stores.AcquireStore(g) // a stopping node waits for its stores, and so for this read's answer

@@ -24,6 +24,8 @@ type repairedStores struct {
 
 func (s *repairedStores) AcquireStore(*group.Group) *segment.Store { return s.current }
 
+func (s *repairedStores) GetWindowBytes(*group.Group, iosched.Class) int64 { return 0 }
+
 func (s *repairedStores) ReleaseStore(*group.Group) {}
 
 func (s *repairedStores) RunStoreJob(

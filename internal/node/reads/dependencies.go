@@ -49,6 +49,7 @@ type Groups interface {
 // Stores is implemented by stores.Manager.
 type Stores interface {
 	GetStore(g *group.Group) *segment.Store
+	GetWindowBytes(g *group.Group, class iosched.Class) int64
 	HasOpenStore(g *group.Group) bool
 	AcquireStore(g *group.Group) *segment.Store
 	ReleaseStore(g *group.Group)

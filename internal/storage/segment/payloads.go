@@ -5,6 +5,9 @@ import "pacelog/internal/batch"
 // minSharedPayloadBytes keeps the headers and the padding between payloads to a small part of the buffer that they share.
 const minSharedPayloadBytes = 32 << 10
 
+// IsWithinLimit reports that the read holds at most the maxBytes of ReadStored, which a first batch may exceed.
+func (r *StoredRead) IsWithinLimit() bool { return r.rawBytes <= r.maxBytes }
+
 // TakePayloads is DecodeBatches without a copy. It succeeds if the read consists of large, whole, uncompressed blocks,
 // whose checksums ReadStored has verified. Otherwise it returns nil, and DecodeBatches may follow.
 //
