@@ -8,7 +8,10 @@ import (
 
 const (
 	// sampleBytes are taken in equal runs, one from each equal part of the input.
-	sampleBytes = 4096
+	// Long runs miss the cache less, and vary more.
+	sampleBytes   = 4096
+	shortRunBytes = 4
+	longRunBytes  = 16
 	// minSampledBytes keeps the cost of the sample below that of an attempt to compress.
 	minSampledBytes = 32 << 10
 	// maxCollisionExcess is the most by which two sampled bytes may be equal more often than random ones. Random bytes
@@ -19,34 +22,37 @@ const (
 	maxLargeCollisionExcess = 0.3
 )
 
-// isIncompressible reports whether batches, of totalBytes in all, look so random that columns would save only a few
-// percent. That holds for large batches of encrypted or compressed data.
+// isIncompressible reports whether columns would save only a few percent of batches, of totalBytes in all. That holds for
+// large batches of encrypted or compressed data.
 func isIncompressible(batches []Batch, totalBytes int) bool {
 	if totalBytes < minSampledBytes {
 		return false
 	}
-	if areBatchesLarge(batches, totalBytes) {
-		return measureCollisionExcess(batches, totalBytes, 16) <= maxLargeCollisionExcess // longer runs miss the cache less
+	if areLarge, areCompressed := classifyBatches(batches, totalBytes); areLarge {
+		return areCompressed || measureCollisionExcess(batches, totalBytes, longRunBytes) <= maxLargeCollisionExcess
 	}
-	return measureCollisionExcess(batches, totalBytes, 4) <= maxCollisionExcess
+	return measureCollisionExcess(batches, totalBytes, shortRunBytes) <= maxCollisionExcess
 }
 
-// areBatchesLarge compares their mean size with minSampledBytes. An element may hold several concatenated batches.
-func areBatchesLarge(batches []Batch, totalBytes int) bool {
+// classifyBatches reports whether their mean size reaches minSampledBytes and, if so, whether their producers have
+// compressed them all. An element may hold several concatenated batches.
+func classifyBatches(batches []Batch, totalBytes int) (areLarge, areCompressed bool) {
+	areCompressed = true
 	for index := range batches {
-		for range batch.Split(batches[index].Data) {
+		for contained := range batch.Split(batches[index].Data) {
 			if totalBytes -= minSampledBytes; totalBytes < 0 {
-				return false
+				return false, false
 			}
+			areCompressed = areCompressed && contained.IsCompressed()
 		}
 	}
-	return true
+	return true, areCompressed
 }
 
 // measureCollisionExcess returns the probability that two sampled bytes are equal, times 256, minus 1.
 func measureCollisionExcess(batches []Batch, totalBytes, runBytes int) float64 {
 	var random rand.PCG // evenly spaced samples could all miss the headers of equally long records
-	var sample [sampleBytes]byte
+	var sample [sampleBytes + longRunBytes]byte
 	runCount := sampleBytes / runBytes
 	stride, batchStart := totalBytes/runCount, 0
 	for index := range runCount { // This loop only loads, so that its cache misses overlap.
@@ -55,11 +61,12 @@ func measureCollisionExcess(batches []Batch, totalBytes, runBytes int) float64 {
 			batchStart, batches = batchStart+len(batches[0].Data), batches[1:]
 		}
 		data := batches[0].Data
-		copy(sample[index*runBytes:][:runBytes], data[min(position-batchStart, len(data)-runBytes):])
+		// A copy of constant size needs no call. The next run overwrites its excess.
+		*(*[longRunBytes]byte)(sample[index*runBytes:]) = [longRunBytes]byte(data[min(position-batchStart, len(data)-longRunBytes):])
 	}
 	var counts [256]int
 	collisionCount := 0
-	for _, value := range &sample {
+	for _, value := range sample[:sampleBytes] {
 		collisionCount += counts[value]
 		counts[value]++
 	}

@@ -97,3 +97,14 @@ func TestEncodingOfABatchBecomesItsBlock(t *testing.T) {
 		require.NotEqual(t, byte(codecColumnar), block.getCodec())
 	}
 }
+
+func TestLargeBatchesThatTheirProducerCompressedStayRaw(t *testing.T) {
+	t.Parallel()
+	batches, _ := buildLargeBatches(2, 250, 500)
+	const attributesEnd, lz4Codec = 23, 3
+	batches[0].Data[attributesEnd-1] = lz4Codec
+	totalBytes := len(batches[0].Data) + len(batches[1].Data)
+	require.False(t, isIncompressible(batches, totalBytes), "one batch is uncompressed")
+	batches[1].Data[attributesEnd-1] = lz4Codec
+	require.True(t, isIncompressible(batches, totalBytes))
+}
