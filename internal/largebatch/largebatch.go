@@ -1,4 +1,4 @@
-// Package largebatch encodes a batch that fills a block by itself, once, for its leader. Messages, WALs and the segments
+// Package largebatch encodes a batch that is worth a block of its own, once, for its leader. Messages, WALs and the segments
 // of all replicas hold that encoding, and a follower verifies it by decoding it. See journal/large-batches.md.
 //
 // An encoding is the size of the batch as a varint, and then a result of columnar.AppendEncoded.
@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// MinBytes is the size from which one batch takes at most 7% more bytes than in a block of several.
-	MinBytes = 224 << 10
+	// MinBytes admits the full batches of a producer with batch.size=100000. Such a batch takes about a quarter more bytes
+	// than in a block of several, and half the CPU time. Front ends may append up to 64 KiB on the loop.
+	MinBytes = 88 << 10
 	// minRatio bounds the memory of the encodings, which no budget counts, to a third of that of their batches.
 	minRatio = 3
 	// skippedBatchCount large batches stay raw after one that did not reach minRatio.
