@@ -13,9 +13,6 @@ const (
 	backloggedDelay = 500 * time.Millisecond
 	// overdueCheckInterval applies to an append that may outlast its getMaxDelay, because it waits for a read.
 	overdueCheckInterval = 100 * time.Millisecond
-	// maxRetryDelay bounds Result.RetryDelay. A paused franz-go sends no other request to the node either, and no client
-	// notices a leader change meanwhile.
-	maxRetryDelay = 15 * time.Second
 	// maxCheckCount bounds the flows that one batch checks, so that commits do not wait behind a wave of refusals.
 	maxCheckCount = 256
 )
@@ -62,32 +59,4 @@ func (s *Service) refuseExpired(request *Request) {
 
 func (r *Request) getFirstAttemptTime() time.Duration {
 	return cmp.Or(r.firstAttemptTime, r.arrivalTime)
-}
-
-// retrySchedule lets the backlog wait in the clients. It spreads their retries so that these return at the rate at which
-// the node commits. Clients return with at least the refused bytes, so their pauses do not leave the node idle.
-type retrySchedule struct {
-	// endTime is when the node will have had the time for all retries so far.
-	endTime time.Duration
-}
-
-// isActive reports that the node is overloaded as a whole, so that a blocked group's retries should wait too.
-func (s *retrySchedule) isActive(now time.Duration) bool { return now < s.endTime }
-
-// addRetry returns how long the client of request should pause. drainRate is in bytes per second. The age of the
-// append limits the pause, so that a short stall is not taken for a low capacity.
-func (s *retrySchedule) addRetry(request *Request, now time.Duration, drainRate float64) time.Duration {
-	stream := request.Stream
-	if stream == nil {
-		return 0 // only a connection can be paused
-	}
-	maxDelay := min((now-request.getFirstAttemptTime())/2, maxRetryDelay)
-	delay := min(max(s.endTime-now, 0), maxDelay)
-	serviceSeconds := min(float64(request.getCost())/max(drainRate, 1), maxDelay.Seconds())
-	s.endTime = min(max(s.endTime, now)+time.Duration(serviceSeconds*float64(time.Second)), now+maxRetryDelay)
-	// All appends that were in flight share one pause, or a connection would wait for its own bytes.
-	if request.arrivalTime > stream.pauseStart {
-		stream.pauseStart, stream.pauseEnd = now, now+delay
-	}
-	return max(0, stream.pauseEnd-now)
 }
