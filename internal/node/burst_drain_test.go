@@ -1,17 +1,15 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/loop"
 )
 
-// The ideal queue writes each record once, at the disk's full rate. journal/backpressure.md accounts for the difference.
+// The ideal queue writes each record once, at the disk's full rate.
 func TestBurstOfManyProducersDrainsWithinOneAndAHalfIdealTimes(t *testing.T) {
 	t.Parallel()
 	const (
@@ -32,10 +30,5 @@ func TestBurstOfManyProducersDrainsWithinOneAndAHalfIdealTimes(t *testing.T) {
 
 	idealSeconds := float64(burstSeconds*(burstRate-baseRate)*recordBytes) / (diskBytesPerSecond - baseRate*recordBytes)
 	ratio := (s.scheduler.Now() - burstStart).Seconds() / idealSeconds
-	require.Less(t, ratio, 3.0)
-	var err error
-	if ratio > 1.5 {
-		err = fmt.Errorf("the drain took %.2f times the ideal queue's time", ratio)
-	}
-	expectedtest.RequireFailure(t, err, "the drain took")
+	require.Less(t, ratio, 1.5)
 }

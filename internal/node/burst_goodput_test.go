@@ -1,11 +1,10 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"pacelog/internal/expectedtest"
+	"github.com/stretchr/testify/require"
 )
 
 func TestBurstGetsFourFifthsOfTheDisk(t *testing.T) {
@@ -17,9 +16,5 @@ func TestBurstGetsFourFifthsOfTheDisk(t *testing.T) {
 		maxPendingBytes: 1 << 20, timeout: time.Minute,
 	})
 	s.runFor(burstSeconds * time.Second)
-	var err error
-	if percent := 100 * load.acknowledgedBytes / (diskRate * burstSeconds); percent < 80 {
-		err = fmt.Errorf("the goodput is only %d%% of the disk", percent)
-	}
-	expectedtest.RequireFailure(t, err, "the goodput is only")
+	require.GreaterOrEqual(t, 100*load.acknowledgedBytes/(diskRate*burstSeconds), 80)
 }

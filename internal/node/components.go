@@ -159,7 +159,7 @@ func (n *Node) connectComponents(config Config, environment Environment, disks *
 		})
 	}
 	n.scrubber.Init(n.process, scrub.Dependencies{
-		CatchUp: n.catchUp, FS: environment.FS, Directory: &n.directory, Disk: &n.disk, Groups: &n.groups,
+		CatchUp: n.catchUp, FS: environment.FS, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk, Groups: &n.groups,
 		Stores: &n.stores,
 	})
 	n.backfill.Init(n.process, backfill.Dependencies{

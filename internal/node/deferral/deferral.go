@@ -87,7 +87,7 @@ func (m *Manager) checkFlushBehind() bool {
 		return false
 	}
 	m.backlogStartTime = cmp.Or(m.backlogStartTime, m.Now())
-	return m.Now()-m.backlogStartTime >= minBacklogDuration
+	return m.Now()-m.backlogStartTime >= minBacklogDuration || 2*m.Load.Commits.Missed > m.Load.Commits.Total
 }
 
 // TickDeferral starts or ends the deferral, and the background work that follows from it.
@@ -109,8 +109,10 @@ func (m *Manager) TickDeferral() {
 		m.Logger.Warn("could not retain WAL files; will retry", "error", err)
 		m.resumeTime = m.Now() + retryDelay
 	}
+	disk := m.Scheduler.GetStatus()
 	m.policy.addSample(m.Now(), sample{
-		walBytes: m.Scheduler.GetStatus().WALUsage.WrittenBytes, flush: m.Flusher.GetOutput(),
+		walBusyShare: m.WAL.GetBusyShare(), isThrottled: disk.WriteBytesPerSecond < disk.ReadBytesPerSecond,
+		walBytes: disk.WALUsage.WrittenBytes, flush: m.Flusher.GetOutput(),
 		diskBytesPerSecond: m.Load.Device.BytesPerSecond, hasBacklog: m.checkFlushBehind() || m.Load.IsSaturated(),
 		isBackfillWaiting: m.isBackfillWaiting,
 	})

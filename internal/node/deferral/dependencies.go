@@ -50,6 +50,7 @@ type Directory interface {
 
 // WAL is implemented by walwriter.Writer.
 type WAL interface {
+	GetBusyShare() float64
 	GetLocator() walwriter.Locator
 	GetWriteError() error
 	IsRetaining() bool

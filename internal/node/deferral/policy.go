@@ -36,6 +36,9 @@ type sample struct {
 	flush    flush.Output
 	// diskBytesPerSecond is load.Device.BytesPerSecond.
 	diskBytesPerSecond float64
+	// walBusyShare is the part of the time in which a WAL write is at the disk. Below a throttle it says nothing of the bandwidth.
+	walBusyShare float64
+	isThrottled  bool
 	// hasBacklog means that appends wait for admission, or batches for their segments.
 	hasBacklog        bool
 	isBackfillWaiting bool
@@ -67,6 +70,9 @@ func (p *policy) addSample(now time.Duration, current sample) {
 	}
 	p.diskRate = min(p.diskRate, maxBandwidthError*current.diskBytesPerSecond)
 	demand := 2 * p.walRate.PerSecond / max(p.diskRate, 1)
+	if !current.isThrottled {
+		demand = min(demand, 2*current.walBusyShare) // the measured bandwidth is too low on a node that is short of processors
+	}
 	// A flush that compresses well takes little of the disk, and saves space and backfill bytes at once.
 	isFlushCostly := 2*p.incompressibleRate.PerSecond > p.flushRate.PerSecond && demand >= minStartDemand
 	p.isServingBackfill = current.isBackfillWaiting && (p.isServingBackfill || isFlushCostly)

@@ -30,7 +30,7 @@ func (m *diskModel) runLoad(megabytesPerSecond int64, duration time.Duration) (c
 		}
 		offeredBytes := megabytesPerSecond * 1e5
 		walBytes := min(offeredBytes, int64(10e6*(1-m.syncShare))/copyCount)
-		m.walBytes += walBytes
+		m.walBytes, m.walBusyShare = m.walBytes+walBytes, float64(walBytes)/10e6+m.syncShare
 		if m.flush.TotalBytes += walBytes; !m.isCompressible {
 			m.flush.IncompressibleBytes += walBytes
 		}
@@ -105,4 +105,17 @@ func TestOneLongWriteStartsNoDeferral(t *testing.T) {
 	m.walBytes += 60e6
 	m.addSample(m.now, m.sample)
 	require.False(t, m.isDeferring)
+}
+
+func TestUnderestimatedBandwidthStartsNoDeferralWhileTheWALIsMostlyIdle(t *testing.T) {
+	for _, isThrottled := range []bool{false, true} {
+		var p policy
+		current := sample{diskBytesPerSecond: 100e6, walBusyShare: 0.1, isThrottled: isThrottled, hasBacklog: true}
+		for now := sampleInterval; now < 5*time.Second; now += sampleInterval {
+			current.walBytes += 12e6
+			current.flush.TotalBytes, current.flush.IncompressibleBytes = current.walBytes, current.walBytes
+			p.addSample(now, current)
+		}
+		require.Equal(t, isThrottled, p.isDeferring, "writes below a throttle are fast")
+	}
 }

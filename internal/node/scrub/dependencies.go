@@ -12,6 +12,7 @@ type Dependencies struct {
 	CatchUp   CatchUp
 	FS        vfs.FS
 	Directory Directory
+	WAL       WAL
 	Disk      Disk
 	Groups    Groups
 	Stores    Stores
@@ -26,6 +27,11 @@ type CatchUp interface {
 // Directory is implemented by datadir.Directory.
 type Directory interface {
 	GetCurrentDirectory() string
+}
+
+// WAL is implemented by walwriter.Writer.
+type WAL interface {
+	IsRetaining() bool
 }
 
 // Disk is implemented by diskspace.Monitor.

@@ -70,7 +70,7 @@ func (s *Scrubber) GetScrubPath() string {
 
 // advanceSweep starts the next step, if one is due.
 func (s *Scrubber) advanceSweep() {
-	isDiskNeeded := s.CatchUp.IsReceiving() || s.CatchUp.IsSending() || s.Load.IsSaturated()
+	isDiskNeeded := s.CatchUp.IsReceiving() || s.CatchUp.IsSending() || s.Load.IsSaturated() || s.WAL.IsRetaining()
 	if s.isBusy || s.IsStopped() || s.pause.updatePause(s.Now(), isDiskNeeded) {
 		return
 	}
