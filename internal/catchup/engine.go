@@ -69,6 +69,11 @@ func (e *Engine) GetMovingBytes() int64 {
 	return e.receiver.getRemainingBytes()
 }
 
+// GetReceiveRate returns the bytes per second that have recently arrived.
+func (e *Engine) GetReceiveRate() float64 {
+	return max(e.receiver.meter.PerSecond, e.pacer.receiveRate.PerSecond)
+}
+
 // GetPendingWriteBytes returns the bytes that the streams have requested or received, and not written yet.
 func (e *Engine) GetPendingWriteBytes() int64 {
 	r := e.receiver

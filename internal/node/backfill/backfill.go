@@ -18,6 +18,8 @@ type Coordinator struct {
 	redundancy load.Redundancy
 	// isBypassAllowed lasts from when a large backfill moves until it has ended or stalled.
 	isBypassAllowed bool
+	bypassStartTime time.Duration
+	hasRoomForAll   bool // see releasePlan
 }
 
 // Init must precede any other call.

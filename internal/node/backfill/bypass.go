@@ -28,6 +28,9 @@ const (
 // tickBypass decides which replicas keep live records out of the WAL, and how redundant the node is.
 func (c *Coordinator) tickBypass() {
 	movingBytes := c.CatchUp.GetMovingBytes()
+	if !c.isBypassAllowed {
+		c.bypassStartTime = c.Now()
+	}
 	c.isBypassAllowed = movingBytes > c.Limits.WALTargetBytes/4 || c.isBypassAllowed && movingBytes > 0
 	isAllowed := c.isBypassAllowed
 	if isAllowed {
@@ -36,9 +39,14 @@ func (c *Coordinator) tickBypass() {
 	isForced := c.Config.Experiments.AlternateWALBypass && c.Now()-c.GetStartTime() < alternationLength &&
 		c.Now()%(alternationPeriod*time.Duration(2+c.Config.ID%2)) < alternationPeriod
 	var totalRate, promptRate, blockedPressure float64
-	for _, g := range c.Groups.ListGroups() {
-		c.setWALBypass(g, (isForced || (isAllowed && c.canBypassWAL(g))) && c.Stores.HasOpenStore(g) &&
-			g.GetRole() != raft.Leader && c.Disk.GetStoreError() == nil && allowsBypass(g))
+	isFillingGaps, groups := c.CatchUp.IsReceiving() || c.Reuse.IsReusing(), c.Groups.ListGroups()
+	plan := c.planRelease(groups)
+	isFillingGaps = isFillingGaps || plan.releasingCount > 0 && c.redundancy != load.Needed
+	for _, g := range groups {
+		isPossible := (isAllowed || isForced || g.IsBypassingWAL()) && c.Stores.HasOpenStore(g) &&
+			g.GetRole() != raft.Leader && c.Disk.GetStoreError() == nil && allowsBypass(g)
+		c.setWALBypass(g, isPossible && (isForced || c.canBypassWAL(g) && plan.shouldBypass(g, isAllowed)))
+		isFillingGaps = isFillingGaps || g.IsBypassingWAL() && !isForced
 		if g.Config != nil && g.Config.Compact && g.HasGapBelow(g.GetState().CompactionPoint) {
 			blockedPressure = max(blockedPressure, c.Compactor.GetCompactionPressure(g))
 		}
@@ -47,8 +55,7 @@ func (c *Coordinator) tickBypass() {
 			promptRate += g.ByteRate.PerSecond
 		}
 	}
-	isFillingGaps := c.CatchUp.IsReceiving() || c.Reuse.IsReusing()
-	switch groups := c.Groups.ListGroups(); {
+	switch {
 	case !isFillingGaps || slices.ContainsFunc(groups, c.IsPartOfEveryQuorum):
 		c.redundancy, blockedPressure = load.Needed, 0
 	case slices.ContainsFunc(groups, (*group.Group).IsCommitWaiting):

@@ -32,6 +32,7 @@ type CatchUp interface {
 	AddGroup(group ids.Group)
 	GetMovingBytes() int64
 	GetProgress(group ids.Group) *catchup.Progress
+	GetReceiveRate() float64
 	HandleTick(current load.Load)
 	IsReceiving() bool
 }

@@ -1,0 +1,64 @@
+package backfill
+
+import (
+	"time"
+
+	"pacelog/internal/node/group"
+)
+
+const (
+	// maxReleasingCount bounds the replicas that have left the bypass and still sync its batches. The others go on meanwhile,
+	// so that the WAL leaves the disk to those syncs.
+	maxReleasingCount = 128
+	// minBypassTime lets the backfill reach its rate, because a complete replica cannot return to the bypass.
+	minBypassTime = 2 * time.Second
+	// The WAL gets what the flush and backfillGrowthFactor times the backfill leave of usableDiskShare.
+	usableDiskShare      = 0.75
+	backfillGrowthFactor = 1.5
+)
+
+// releasePlan selects the replicas that leave the bypass in one tick. The bypass only saves disk time, and costs their
+// groups a member of the quorum, so it does not last on a disk that has time to spare.
+type releasePlan struct {
+	// spareRate is the bytes per second that the WAL may take besides the present ones.
+	spareRate float64
+	// hasRoomForAll means that the WAL may take all live records, and so those of replicas with gaps.
+	hasRoomForAll  bool
+	releasingCount int
+}
+
+func (c *Coordinator) planRelease(groups []*group.Group) (plan releasePlan) {
+	var totalRate, promptRate float64
+	for _, g := range groups {
+		if totalRate += g.ByteRate.PerSecond; !g.IsBypassingWAL() {
+			promptRate += g.ByteRate.PerSecond
+			if g.HasSkippedBatches() {
+				plan.releasingCount++
+			}
+		}
+	}
+	walRate := -1.0
+	if c.isBypassAllowed && c.Now()-c.bypassStartTime >= minBypassTime {
+		walRate = usableDiskShare*c.Load.Device.BytesPerSecond - backfillGrowthFactor*c.CatchUp.GetReceiveRate() - totalRate
+	}
+	// Each change costs every replica a sync, so the thresholds differ.
+	c.hasRoomForAll = walRate > 2*totalRate || c.hasRoomForAll && walRate > totalRate
+	plan.spareRate, plan.hasRoomForAll = walRate-promptRate, c.hasRoomForAll
+	return plan
+}
+
+// shouldBypass decides for a replica that is able to bypass the WAL.
+func (p *releasePlan) shouldBypass(g *group.Group, isAllowed bool) bool {
+	isNeeded := isAllowed && !p.hasRoomForAll
+	if !g.IsBypassingWAL() {
+		return isNeeded
+	}
+	if isNeeded && (len(g.GetGaps()) > 0 || g.ByteRate.PerSecond > p.spareRate) || p.releasingCount >= maxReleasingCount {
+		return true
+	}
+	p.spareRate -= g.ByteRate.PerSecond
+	if g.GetRecentBytes() > 0 {
+		p.releasingCount++
+	}
+	return false
+}
