@@ -78,6 +78,8 @@ func (s *Service) ConfirmTopics(topics []*controller.Topic, isUrgent bool, done 
 		s.checks.waiting = append(s.checks.waiting, check)
 		if !s.checks.isPolling {
 			s.pollTopicChecks()
+		} else if len(s.checks.waiting) == 1 {
+			s.advanceTopicChecks() // only concurrent checks wait for the next poll, to share its requests
 		}
 	})
 }
@@ -90,12 +92,14 @@ func (s *Service) ConfirmCatalog(done func(isConfirmed, isBehind bool)) {
 }
 
 func (s *Service) pollTopicChecks() {
-	checks := &s.checks
-	checks.isPolling = len(checks.waiting) > 0
-	if !checks.isPolling {
-		return
+	if s.checks.isPolling = len(s.checks.waiting) > 0; s.checks.isPolling {
+		s.Loop.After(rounds.LivenessPollInterval, s.pollTopicChecks)
+		s.advanceTopicChecks()
 	}
-	s.Loop.After(rounds.LivenessPollInterval, s.pollTopicChecks)
+}
+
+func (s *Service) advanceTopicChecks() {
+	checks := &s.checks
 	metadataLeader := s.Indirect.GetClientGroupView(ids.MetadataGroup).Leader
 	expectsCatalog := metadataLeader != ids.NoNode || !s.IsCatalogCurrent() // a starting node may not have heard the leader yet
 	groupsByLeader, hasLeader := map[ids.Node][]ids.Group{}, map[*controller.Topic]bool{}

@@ -47,3 +47,21 @@ func TestCatalogCheckIgnoresTheAnswerToAnEarlierRequest(t *testing.T) {
 	f.RunFor(access.ConfirmationTimeout)
 	require.Equal(t, []result{{isConfirmed: true}, {isBehind: true}}, results)
 }
+
+func TestSequentialCatalogChecksDoNotWaitForAPoll(t *testing.T) {
+	f, leader := componenttest.NewFixture(t), &remoteLeader{}
+	var service Service
+	service.Init(f.Context, Dependencies{Indirect: leader, Groups: f.Groups})
+	service.publishedVersion.Number = 5
+	confirmedCount := 0
+	for index := range 3 {
+		service.ConfirmCatalog(func(isConfirmed, _ bool) {
+			require.True(t, isConfirmed)
+			confirmedCount++
+		})
+		f.RunFor(time.Microsecond)
+		require.Len(t, leader.openCalls, index+1)
+		leader.openCalls[index](rpc.Result{Payload: rpc.EncodeJSON(commandReply{Offset: 5})})
+	}
+	require.Equal(t, 3, confirmedCount)
+}
