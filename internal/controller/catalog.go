@@ -138,6 +138,9 @@ type Settings struct {
 	MaxMovesPerNode         int
 	CreatesTopics           bool // a Kafka Metadata request may create the topics that it names
 	Maintenance             bool // suspends replica rebalancing, leader balancing and dead node replacement
+
+	// ConsumerSessionTimeoutMillis applies to the consumer protocol. A classic consumer chooses its own.
+	ConsumerSessionTimeoutMillis int
 }
 
 // Catalog is an immutable version of the cluster's metadata.

@@ -22,6 +22,9 @@ const RestartOwnerSetting = "rolling.restart.owner"
 // LockedMaintenance is the value of MaintenanceSetting during a rolling restart. The owner counts only beside it.
 const LockedMaintenance = "true"
 
+// ConsumerSessionTimeoutSetting is the name of Settings.ConsumerSessionTimeoutMillis.
+const ConsumerSessionTimeoutSetting = "group.consumer.session.timeout.ms"
+
 const maxRestartOwnerBytes = 200
 
 // AdminCertificateCutoffSetting is the name of Settings.AdminCertificateCutoff.
@@ -107,6 +110,13 @@ var clusterOptions = []option[Settings]{
 		CreatesTopicsSetting, TypeBoolean, "false",
 		"Lets a Kafka client with the create right create a missing topic by using it, with 1 group and the default settings.",
 		func(s *Settings, value string) error { return parseBoolean(&s.CreatesTopics, value) },
+	},
+	{
+		ConsumerSessionTimeoutSetting, TypeInt, "45000",
+		"Time without a heartbeat after which a consumer with group.protocol=consumer loses its partitions, from 6000 to 1800000.",
+		func(s *Settings, value string) error {
+			return parseInteger(&s.ConsumerSessionTimeoutMillis, value, 6000, 1_800_000)
+		},
 	},
 	{
 		MaintenanceSetting, TypeBoolean, "false",

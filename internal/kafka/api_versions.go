@@ -15,6 +15,16 @@ func (c *call) handleAPIVersions(request *kmsg.ApiVersionsRequest) *kmsg.ApiVers
 	c.software = strings.Clone(software[:min(len(software), maxSoftwareBytes)])
 	c.identifyClient()
 	response := kmsg.NewPtrApiVersionsResponse()
+	if (request.ClusterID == nil) != (request.NodeID < 0) {
+		response.ErrorCode = kerr.InvalidRequest.Code
+		return response
+	}
+	// The address that the client knows for a node may now belong to another node or cluster (KIP-1242).
+	if s := c.server; request.ClusterID != nil &&
+		(request.NodeID != int32(s.node.GetID()) || s.node.GetCluster() != 0 && *request.ClusterID != s.getClusterID()) {
+		response.ErrorCode = kerr.RebootstrapRequired.Code
+		return response
+	}
 	c.server.addFeatures(response)
 	for _, key := range slices.Sorted(maps.Keys(c.server.apis)) {
 		response.ApiKeys = append(response.ApiKeys, c.describeAPI(key))

@@ -44,7 +44,7 @@ func TestMalformedRequestClosesItsConnectionAndWritesNothing(t *testing.T) {
 		"empty":               addSize(nil),
 		"unknown API":         addSize([]byte{0x7f, 0, 0, 0, 0, 0, 0, 0, 0, 0}),
 		"unsupported API":     kafkatest.EncodeRequest(kmsg.NewPtrAllocateProducerIDsRequest(), 0),
-		"unsupported version": kafkatest.EncodeRequest(newProduce(13, testTopic, 0, buildBatch(10)), 0),
+		"unsupported version": kafkatest.EncodeRequest(newProduce(14, testTopic, 0, buildBatch(10)), 0),
 		"oversized for API":   kafkatest.EncodeRequest(&kmsg.HeartbeatRequest{Group: string(make([]byte, 20_000))}, 0),
 		"truncated Produce":   addSize(body[:len(body)-20]),
 		"trailing bytes":      addSize(append(body, 1)),
@@ -73,7 +73,7 @@ func TestNewerAPIVersionsGetsTheSupportedRange(t *testing.T) {
 	require.NoError(t, err)
 	response := receive[*kmsg.ApiVersionsResponse](c, &kmsg.ApiVersionsRequest{})
 	requireCode(t, kerr.UnsupportedVersion, response.ErrorCode)
-	require.Equal(t, []kmsg.ApiVersionsResponseApiKey{{ApiKey: 18, MaxVersion: 4}}, response.ApiKeys)
+	require.Equal(t, []kmsg.ApiVersionsResponseApiKey{{ApiKey: 18, MaxVersion: 5}}, response.ApiKeys)
 }
 
 func listEmptyRequests() []kmsg.Request {

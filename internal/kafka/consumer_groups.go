@@ -79,12 +79,24 @@ func (c *call) handleLeaveGroup(request *kmsg.LeaveGroupRequest) *kmsg.LeaveGrou
 }
 
 func (c *call) handleOffsetCommit(request *kmsg.OffsetCommitRequest) *kmsg.OffsetCommitResponse {
-	return c.server.coordinator.CommitOffsets(c.ctx, request, c.getTopicCheck(auth.Consume, request.Group))
+	resolver := topicIDResolver{call: c}
+	if c.version >= minTopicIDOffsetVersion {
+		for index := range request.Topics {
+			request.Topics[index].Topic = resolver.resolveID(request.Topics[index].TopicID)
+		}
+	}
+	return c.server.coordinator.CommitOffsets(c.ctx, request, resolver.wrapTopicCheck(c.getTopicCheck(auth.Consume, request.Group)))
 }
 
 func (c *call) handleTxnOffsetCommit(request *kmsg.TxnOffsetCommitRequest) *kmsg.TxnOffsetCommitResponse {
 	code := c.getTransactionCode(cmp.Or(c.checkTransactionalID(auth.Produce, request.TransactionalID), transactions.CheckID(request.TransactionalID)), 0)
-	checkTopic := c.getTopicCheck(auth.Consume, request.Group)
+	resolver := topicIDResolver{call: c}
+	if c.version >= minTopicIDTxnOffsetCommitVersion {
+		for index := range request.Topics {
+			request.Topics[index].Topic = resolver.resolveID(request.Topics[index].TopicID)
+		}
+	}
+	checkTopic := resolver.wrapTopicCheck(c.getTopicCheck(auth.Consume, request.Group))
 	return c.server.coordinator.CommitTransactionalOffsets(c.ctx, request, func(topic string) int16 { return cmp.Or(code, checkTopic(topic)) })
 }
 

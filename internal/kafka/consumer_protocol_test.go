@@ -20,8 +20,9 @@ import (
 // protocolConsumer drives the consumer protocol of testGroup by hand. Its generation is its epoch.
 type protocolConsumer struct {
 	*consumer
-	regex *string
-	owned []kmsg.ConsumerGroupHeartbeatRequestTopic
+	regex  *string
+	rackID *string
+	owned  []kmsg.ConsumerGroupHeartbeatRequestTopic
 }
 
 func (h *harness) newProtocolConsumer(memberID string) *protocolConsumer {
@@ -32,7 +33,7 @@ func (h *harness) newProtocolConsumer(memberID string) *protocolConsumer {
 
 func (c *protocolConsumer) newHeartbeat() *kmsg.ConsumerGroupHeartbeatRequest {
 	return &kmsg.ConsumerGroupHeartbeatRequest{
-		Version: 1, Group: testGroup, MemberID: c.memberID, MemberEpoch: c.generation, InstanceID: c.instanceID,
+		Version: 1, Group: testGroup, MemberID: c.memberID, MemberEpoch: c.generation, InstanceID: c.instanceID, RackID: c.rackID,
 		RebalanceTimeoutMillis: c.rebalanceTimeoutMillis, SubscribedTopicNames: []string{testTopic}, SubscribedTopicRegex: c.regex,
 		Topics: append([]kmsg.ConsumerGroupHeartbeatRequestTopic{}, c.owned...),
 	}
@@ -256,4 +257,62 @@ func TestSuccessorOfAClassicStaticMemberInheritsNoJoinDeadline(t *testing.T) {
 	successor.waitForPartitions(1)
 	time.Sleep(2500 * time.Millisecond)
 	requireCode(t, nil, successor.exchangeHeartbeat())
+}
+
+func TestOffsetFetchChecksTheMemberEpoch(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t)
+	first, second := h.newProtocolConsumer("a"), h.newProtocolConsumer("b")
+	fetchAs := func(memberID *string, epoch int32) int16 {
+		request := &kmsg.OffsetFetchRequest{Version: 9, Groups: []kmsg.OffsetFetchRequestGroup{{Group: testGroup, MemberID: memberID, MemberEpoch: epoch}}}
+		return exchange[*kmsg.OffsetFetchResponse](first.client, request).Groups[0].ErrorCode
+	}
+	first.waitForPartitions(3)
+	epochBeforeRelease := first.generation
+	second.waitForPartitions(0)
+	first.waitForPartitions(2)
+	first.waitForPartitions(2)
+	requireCode(t, nil, fetchAs(new("a"), first.generation))
+	requireCode(t, kerr.StaleMemberEpoch, fetchAs(new("a"), epochBeforeRelease))
+	requireCode(t, kerr.UnknownMemberID, fetchAs(new("c"), first.generation))
+	requireCode(t, nil, fetchAs(nil, -1))
+}
+
+func TestConsumerSessionFollowsTheClusterSetting(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t)
+	silent, live := h.newProtocolConsumer("a"), h.newProtocolConsumer("b")
+	silent.waitForPartitions(3)
+	h.execute(controller.Command{AlterSettings: &controller.AlterSettings{Set: map[string]string{controller.ConsumerSessionTimeoutSetting: "6000"}}})
+	startTime := time.Now()
+	require.EqualValues(t, 2000, exchange[*kmsg.ConsumerGroupHeartbeatResponse](silent.client, silent.newHeartbeat()).HeartbeatIntervalMillis)
+	for len(live.listPartitions()) < 3 {
+		time.Sleep(100 * time.Millisecond)
+		requireCode(t, nil, live.exchangeHeartbeat())
+	}
+	require.WithinRange(t, time.Now(), startTime.Add(6*time.Second), startTime.Add(40*time.Second))
+	requireCode(t, kerr.UnknownMemberID, silent.exchangeHeartbeat())
+}
+
+func TestConsumerGetsThePartitionsWithAReplicaInItsRack(t *testing.T) {
+	t.Parallel()
+	h := startHarness(t)
+	h.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: testTopic}})
+	h.execute(controller.Command{CreateTopic: &controller.CreateTopic{Name: testTopic, GroupCount: 3, ReplicaCount: 1}})
+	catalog := h.node.GetCatalog()
+	var members []*protocolConsumer
+	for index, partition := range []int{1, 0, 2} { // not the order that the assignor gives without racks
+		m := h.newProtocolConsumer(fmt.Sprint("member-", index))
+		m.rackID = &catalog.Nodes[catalog.Groups[h.getGroup(partition)].Voters[0]].Rack
+		members = append(members, m)
+	}
+	var owned [][]int32
+	for range 4 {
+		owned = nil
+		for _, m := range members {
+			requireCode(t, nil, m.exchangeHeartbeat())
+			owned = append(owned, m.listPartitions())
+		}
+	}
+	require.Equal(t, [][]int32{{1}, {0}, {2}}, owned)
 }

@@ -98,6 +98,7 @@ func (s *Server) listBrokerSettings() []controller.ConfigValue {
 		{Name: controller.CreatesTopicsSetting, Value: strconv.FormatBool(s.node.GetCatalog().Settings.CreatesTopics), Type: controller.TypeBoolean},
 		{Name: "connections.max.idle.ms", Value: strconv.FormatInt(s.config.Limits.IdleTimeout.Milliseconds(), 10), Type: controller.TypeLong},
 		{Name: "delete.topic.enable", Value: "true", Type: controller.TypeBoolean},
+		{Name: controller.ConsumerSessionTimeoutSetting, Value: strconv.Itoa(s.node.GetCatalog().Settings.ConsumerSessionTimeoutMillis), Type: controller.TypeInt},
 		{Name: "max.connections", Value: strconv.Itoa(s.config.Limits.MaxConnections), Type: controller.TypeInt},
 		{Name: "message.max.bytes", Value: strconv.Itoa(batch.MaxBytes), Type: controller.TypeInt},
 		{Name: "socket.request.max.bytes", Value: strconv.Itoa(maxProduceBytes), Type: controller.TypeInt},

@@ -42,12 +42,12 @@ func listAPIs() map[int16]api {
 	const small, names, partitions = maxSmallRequestBytes, maxNameListBytes, maxPartitionListBytes
 	apis := map[int16]api{}
 	for key, description := range map[kmsg.Key]api{
-		kmsg.Produce:                    {0, 12, maxProduceBytes, nil}, // see admitProduce
+		kmsg.Produce:                    {0, 13, maxProduceBytes, nil}, // see admitProduce
 		kmsg.Fetch:                      {4, 18, partitions, encodeWith((*call).handleFetch)},
 		kmsg.ListOffsets:                {1, 11, partitions, respondWith((*call).handleListOffsets)},
 		kmsg.Metadata:                   {0, 13, names, encodeWith((*call).handleMetadata)},
-		kmsg.OffsetCommit:               {2, 9, partitions, respondWith((*call).handleOffsetCommit)},
-		kmsg.OffsetFetch:                {1, 9, names, respondWith((*call).handleOffsetFetch)},
+		kmsg.OffsetCommit:               {2, 10, partitions, respondWith((*call).handleOffsetCommit)},
+		kmsg.OffsetFetch:                {1, 10, names, respondWith((*call).handleOffsetFetch)},
 		kmsg.FindCoordinator:            {0, 6, names, respondWith((*call).handleFindCoordinator)},
 		kmsg.JoinGroup:                  {0, 9, partitions, respondWith((*call).handleJoinGroup)},
 		kmsg.Heartbeat:                  {0, 4, small, respondWith((*call).handleHeartbeat)},
@@ -58,7 +58,7 @@ func listAPIs() map[int16]api {
 		kmsg.ConsumerGroupHeartbeat:     {0, 1, partitions, respondWith((*call).handleConsumerGroupHeartbeat)},
 		kmsg.ConsumerGroupDescribe:      {0, 1, names, respondWith((*call).handleConsumerGroupDescribe)},
 		kmsg.SASLHandshake:              {0, 1, small, respondWith((*call).handleSASLHandshake)},
-		kmsg.ApiVersions:                {0, 4, small, respondWith((*call).handleAPIVersions)},
+		kmsg.ApiVersions:                {0, 5, small, respondWith((*call).handleAPIVersions)},
 		kmsg.CreateTopics:               {0, 7, names, respondWith((*call).handleCreateTopics)},
 		kmsg.DeleteTopics:               {0, 6, names, respondWith((*call).handleDeleteTopics)},
 		kmsg.DeleteRecords:              {0, 2, names, respondWith((*call).handleDeleteRecords)},

@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"slices"
+
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -13,7 +15,7 @@ func (c *call) handleOffsetFetch(request *kmsg.OffsetFetchRequest) *kmsg.OffsetF
 	}
 	response := &kmsg.OffsetFetchResponse{}
 	for _, group := range removeRepeats(request.Groups, func(group kmsg.OffsetFetchRequestGroup) string { return group.Group }) {
-		topics, code := c.fetchOffsets(group.Group, group.Topics, request.RequireStable)
+		topics, code := c.fetchOffsets(group, request.RequireStable)
 		if partitionCode := c.getOffsetPartitionCode(code); partitionCode != code {
 			topics = refuseOffsets(group.Topics, partitionCode)
 		}
@@ -22,11 +24,23 @@ func (c *call) handleOffsetFetch(request *kmsg.OffsetFetchRequest) *kmsg.OffsetF
 	return response
 }
 
-func (c *call) fetchOffsets(groupID string, topics []kmsg.OffsetFetchRequestGroupTopic, requiresStable bool) ([]kmsg.OffsetFetchResponseGroupTopic, int16) {
-	if code := c.checkConsumerGroup(auth.Describe, groupID); code != 0 {
+func (c *call) fetchOffsets(group kmsg.OffsetFetchRequestGroup, requiresStable bool) ([]kmsg.OffsetFetchResponseGroupTopic, int16) {
+	if code := c.checkConsumerGroup(auth.Describe, group.Group); code != 0 {
 		return nil, code
 	}
-	results, code := c.server.coordinator.FetchOffsets(c.ctx, groupID, topics, requiresStable, c.getTopicCheck(auth.Describe, groupID))
+	resolver := topicIDResolver{call: c}
+	if c.version >= minTopicIDOffsetVersion {
+		for index := range group.Topics {
+			group.Topics[index].Topic = resolver.resolveID(group.Topics[index].TopicID)
+		}
+	}
+	if resolver.unknownCode == kerr.CoordinatorLoadInProgress.Code {
+		return nil, resolver.unknownCode
+	}
+	results, code := c.server.coordinator.FetchOffsets(c.ctx, group, requiresStable, resolver.wrapTopicCheck(c.getTopicCheck(auth.Describe, group.Group)))
+	if c.version >= minTopicIDOffsetVersion && group.Topics == nil { // an open transaction may have offsets of a deleted topic
+		results = slices.DeleteFunc(results, func(topic kmsg.OffsetFetchResponseGroupTopic) bool { return topic.TopicID == [topicIDBytes]byte{} })
+	}
 	for _, topic := range results {
 		// Clients retry this code only for the whole group.
 		if len(topic.Partitions) > 0 && topic.Partitions[0].ErrorCode == kerr.CoordinatorNotAvailable.Code {
@@ -34,7 +48,7 @@ func (c *call) fetchOffsets(groupID string, topics []kmsg.OffsetFetchRequestGrou
 			break
 		}
 	}
-	if topics == nil && c.causesCoordinatorLookup(code) {
+	if group.Topics == nil && c.causesCoordinatorLookup(code) {
 		// Only its admin client requests all offsets, and the lookup crashes a client without group.id.
 		return nil, kerr.CoordinatorLoadInProgress.Code
 	}
@@ -54,7 +68,7 @@ func (c *call) fetchSingleGroupOffsets(request *kmsg.OffsetFetchRequest) *kmsg.O
 			requested[index] = kmsg.OffsetFetchRequestGroupTopic{Topic: topic.Topic, Partitions: topic.Partitions}
 		}
 	}
-	topics, code := c.fetchOffsets(request.Group, requested, request.RequireStable)
+	topics, code := c.fetchOffsets(kmsg.OffsetFetchRequestGroup{Group: request.Group, Topics: requested}, request.RequireStable)
 	if code != 0 {
 		// Version 1 has no top-level code, and some clients read only the partitions' codes in any version.
 		topics = refuseOffsets(requested, c.getOffsetPartitionCode(code))
@@ -86,7 +100,7 @@ func (c *call) getOffsetPartitionCode(groupCode int16) int16 {
 func refuseOffsets(requested []kmsg.OffsetFetchRequestGroupTopic, code int16) []kmsg.OffsetFetchResponseGroupTopic {
 	results := make([]kmsg.OffsetFetchResponseGroupTopic, len(requested))
 	for index, topic := range requested {
-		results[index].Topic = topic.Topic
+		results[index].Topic, results[index].TopicID = topic.Topic, topic.TopicID
 		for _, partition := range topic.Partitions {
 			results[index].Partitions = append(results[index].Partitions,
 				kmsg.OffsetFetchResponseGroupTopicPartition{Partition: partition, Offset: -1, LeaderEpoch: -1, Metadata: new(""), ErrorCode: code})

@@ -33,7 +33,7 @@ func TestWildcardFallbackOnAnOutdatedCatalogDoesNotHideACommit(t *testing.T) {
 		return 0
 	}
 	topics := []kmsg.OffsetFetchRequestGroupTopic{{Topic: testTopic, Partitions: []int32{0}}}
-	results, code := h.server.coordinator.FetchOffsets(t.Context(), testGroup, topics, false, updateCatalog)
+	results, code := h.server.coordinator.FetchOffsets(t.Context(), kmsg.OffsetFetchRequestGroup{Group: testGroup, Topics: topics}, false, updateCatalog)
 	requireCode(t, nil, code)
 	require.EqualValues(t, 9, results[0].Partitions[0].Offset)
 }

@@ -19,7 +19,7 @@ func TestRightChangeDuringOffsetFetchDoesNotHideACommit(t *testing.T) {
 				checkCount++
 				return codes[min(checkCount, len(codes))-1]
 			}
-			results, code := h.server.coordinator.FetchOffsets(t.Context(), testGroup, topics, false, checkTopic)
+			results, code := h.server.coordinator.FetchOffsets(t.Context(), kmsg.OffsetFetchRequestGroup{Group: testGroup, Topics: topics}, false, checkTopic)
 			requireCode(t, nil, code)
 			require.Equal(t, denial.Code, results[0].Partitions[0].ErrorCode, name)
 			require.EqualValues(t, -1, results[0].Partitions[0].Offset, name)

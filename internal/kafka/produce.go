@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"pacelog/internal/auth"
@@ -57,7 +58,7 @@ type produce struct {
 }
 
 type producePartition struct {
-	topicName   string
+	topicKey    string // the name, or from minTopicIDProduceVersion on the bytes of the ID
 	index       int32
 	recordCount int32
 	records     []byte // only during admission
@@ -104,17 +105,20 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 	isQueueFull := c.responses.push(p)
 	var topic *controller.Topic
 	var topicErr error
-	var topicName string
+	var topicKey string
 	for index := range p.partitions {
 		partition := &p.partitions[index]
-		if index == 0 || partition.topicName != topicName {
-			if topic, topicErr = c.findProduceTopic(partition.topicName, requestErr); topic != nil {
-				topicName = topic.Name
-			} else {
-				topicName = strings.Clone(partition.topicName)
+		if index == 0 || partition.topicKey != topicKey {
+			switch topic, topicErr = p.findTopic(partition.topicKey, requestErr); {
+			case topic == nil:
+				topicKey = strings.Clone(partition.topicKey)
+			case p.hasTopicIDs():
+				topicKey = kbin.UnsafeString(topic.ID[:]) // the catalog is immutable
+			default:
+				topicKey = topic.Name
 			}
 		}
-		partition.topicName = topicName // must not keep the frame alive
+		partition.topicKey = topicKey // must not keep the frame alive
 		if partition.group, err = getGroup(topic, topicErr, partition.index); err == nil {
 			err = c.queueAppend(p, partition, topic, timeout)
 		}
@@ -154,13 +158,13 @@ func (p *produce) decode(d *decoder) (timeout time.Duration, err error) {
 	}
 	p.partitions = p.storage[:0]
 	for topicCount := d.readArrayLength(); topicCount > 0 && d.Ok(); topicCount-- {
-		topicName := d.readNullableString()
+		topicKey := d.readTopicKey(p.header.version)
 		partitionCount := d.readArrayLength()
 		if len(p.partitions)+partitionCount > maxProducePartitions {
 			return 0, fmt.Errorf("%w: Produce has more than %d partitions", errBadRequest, maxProducePartitions)
 		}
 		for ; partitionCount > 0 && d.Ok(); partitionCount-- {
-			partition := producePartition{topicName: topicName, index: d.Int32(), records: d.readNullableBytes(), appendTime: -1}
+			partition := producePartition{topicKey: topicKey, index: d.Int32(), records: d.readNullableBytes(), appendTime: -1}
 			partition.recordCount = getDeclaredRecordCount(partition.records)
 			p.partitions = append(p.partitions, partition)
 			d.skipTags()
@@ -176,12 +180,36 @@ func (p *produce) decode(d *decoder) (timeout time.Duration, err error) {
 	return timeout, nil
 }
 
+// readTopicKey returns a producePartition.topicKey that points into the frame.
+func (d *decoder) readTopicKey(produceVersion int16) string {
+	if produceVersion >= minTopicIDProduceVersion {
+		return kbin.UnsafeString(d.Span(topicIDBytes))
+	}
+	return d.readNullableString()
+}
+
 // getDeclaredRecordCount needs only the header of an unvalidated batch. It returns at least 1.
 func getDeclaredRecordCount(records []byte) int32 {
 	if len(records) < batch.HeaderBytes {
 		return 1
 	}
 	return max(1, int32(batch.Batch(records).GetRecordCount()))
+}
+
+func (p *produce) hasTopicIDs() bool { return p.header.version >= minTopicIDProduceVersion }
+
+func (p *produce) findTopic(topicKey string, requestErr error) (*controller.Topic, error) {
+	c := p.connection
+	if requestErr != nil || !p.hasTopicIDs() {
+		return c.findProduceTopic(topicKey, requestErr)
+	}
+	var id [topicIDBytes]byte
+	copy(id[:], topicKey)
+	topic, err := c.findProduceTopic(c.server.getTopicName(id))
+	if err == nil && topic.ID != id {
+		return nil, errUnknownTopicID // recreated between the two lookups
+	}
+	return topic, err
 }
 
 func (c *connection) findProduceTopic(name string, requestErr error) (*controller.Topic, error) {
@@ -278,7 +306,11 @@ func (p *produce) encodeResponse(e *encoder) {
 	var hints leaderHints
 	for rest := p.partitions; len(rest) > 0; {
 		partitionCount := countSameTopic(rest)
-		e.writeString(rest[0].topicName)
+		if p.hasTopicIDs() {
+			e.data = append(e.data, rest[0].topicKey...)
+		} else {
+			e.writeString(rest[0].topicKey)
+		}
 		e.writeLength(partitionCount)
 		for index := range partitionCount {
 			p.encodePartition(e, &rest[index], &hints)
@@ -304,7 +336,7 @@ func (p *produce) getRetryDelay() (delay time.Duration) {
 
 func countSameTopic(partitions []producePartition) int {
 	count := 1
-	for count < len(partitions) && partitions[count].topicName == partitions[0].topicName {
+	for count < len(partitions) && partitions[count].topicKey == partitions[0].topicKey {
 		count++
 	}
 	return count

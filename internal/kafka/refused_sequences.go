@@ -15,7 +15,7 @@ const maxRefusedSequences = 2 * maxProducePartitions
 
 type producerPartition struct {
 	producerID int64
-	topicName  string
+	topicKey   string
 	partition  int32
 }
 
@@ -34,7 +34,7 @@ func identifyBatch(partition *producePartition) (key producerPartition, id batch
 	if len(data) < batch.HeaderBytes || data.GetProducerID() < 0 {
 		return key, id, false
 	}
-	key = producerPartition{data.GetProducerID(), partition.topicName, partition.index}
+	key = producerPartition{data.GetProducerID(), partition.topicKey, partition.index}
 	return key, batchSequence{data.GetProducerEpoch(), data.GetBaseSequence()}, true
 }
 

@@ -64,7 +64,7 @@ func (c *connection) skipProduce(request io.Reader) bool {
 		return false
 	}
 	c.socket.expectsNoResponse.Store(true)
-	c.readHeader(window)
+	header, _ := c.readHeader(window)
 	advanceWindow := func(skippedBytes int) {
 		_, _ = input.Discard(len(window) - len(d.Src) + skippedBytes)
 		window, _ = input.Peek(skipWindowBytes)
@@ -73,7 +73,7 @@ func (c *connection) skipProduce(request io.Reader) bool {
 	d.Int32() // timeout
 	batchCount := 0
 	for topicCount := d.readUncheckedLength(); topicCount > 0 && d.Ok() && batchCount < maxProducePartitions; topicCount-- {
-		d.readNullableString()
+		d.readTopicKey(header.version)
 		for partitionCount := min(d.readUncheckedLength(), maxProducePartitions-batchCount); partitionCount > 0 && d.Ok(); partitionCount-- {
 			d.Int32() // partition
 			batchBytes := max(0, d.readUncheckedLength())

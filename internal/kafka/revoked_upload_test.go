@@ -28,10 +28,11 @@ func revokeTransfer(t *testing.T, budget *memory.Budget) {
 }
 
 func TestRevokedUploadWithAcksZeroDropsExactlyItsRecords(t *testing.T) {
-	for _, version := range []int16{3, 11} {
+	for _, version := range []int16{3, 11, 13} {
 		h, budgets := startHarnessWithMemory(t, 8<<20)
 		records := batch.Build(slices.Repeat([]batch.Record{{Timestamp: 1, Value: make([]byte, 40_000)}}, 7))
 		revoked, later := newProduce(version, testTopic, 1, records), newProduce(version, testTopic, 0, buildBatch(10))
+		revoked.Topics[0].TopicID, later.Topics[0].TopicID = h.getTopicID(), h.getTopicID()
 		revoked.Topics = append(revoked.Topics, revoked.Topics[0])
 		revoked.Topics[0].Partitions = append(revoked.Topics[0].Partitions, kmsg.ProduceRequestTopicPartition{Partition: 2, Records: buildBatch(10)})
 		revoked.Acks, later.Acks = 0, 0

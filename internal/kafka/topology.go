@@ -119,18 +119,6 @@ func (t *topology) findBroker(id ids.Node) (broker, bool) {
 	return t.brokers[index], true
 }
 
-// getTopicName resolves a topic ID.
-func (s *Server) getTopicName(id [16]byte) (string, error) {
-	isCurrent := s.node.GetCatalogStatus().IsCurrent
-	if topic := s.getTopology().topicsByID[id]; topic != nil {
-		return topic.Name, nil
-	}
-	if !isCurrent {
-		return "", errCatalogLoading
-	}
-	return "", errUnknownTopicID
-}
-
 // getClusterID returns the cluster's ID in the form of Kafka's: 16 bytes in URL-safe base64.
 func (s *Server) getClusterID() string {
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64([]byte("pacelog\x00"), uint64(s.node.GetCluster())))

@@ -16,12 +16,15 @@ var assignors = map[string]func([]assignedTopic, []subscriber) []assignment{defa
 type assignedTopic struct {
 	id             topicID
 	partitionCount int
+	// racks holds the racks of each partition's replicas. It is nil unless a subscriber has a rack.
+	racks []rackSet
 }
 
 // subscriber is a member, in an order that a restart of a static member does not change.
 type subscriber struct {
 	topicIndexes []int // ascending
 	previous     assignment
+	rack         rackSet // empty, or one rack
 }
 
 // assignRanges gives a topic's subscribers consecutive ranges, so topics with equal partition counts and subscribers are
@@ -45,12 +48,13 @@ func assignRanges(topics []assignedTopic, subscribers []subscriber) []assignment
 			}
 		}
 	}
+	improveLocality(topics, subscribers, targets, true)
 	return targets
 }
 
 // assignUniformly keeps the previous assignment as far as it can while it balances the members' partition counts: in the
 // result, no member has two partitions more than another that subscribes to one of them. With equal subscriptions,
-// it moves the minimum number of partitions.
+// and without racks, it moves the minimum number of partitions.
 func assignUniformly(topics []assignedTopic, subscribers []subscriber) []assignment {
 	b := newBalancer(topics, subscribers)
 	b.assignFreePartitions()
@@ -65,6 +69,7 @@ func assignUniformly(topics []assignedTopic, subscribers []subscriber) []assignm
 		}
 		targets[index].sortPartitions()
 	}
+	improveLocality(topics, subscribers, targets, false)
 	return targets
 }
 

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,21 +11,36 @@ import (
 
 func buildTopics(topicCount int, getPartitionCount func() int) (topics []assignedTopic, indexes []int) {
 	for index := range topicCount {
-		topics, indexes = append(topics, assignedTopic{topicID{byte(index), byte(index >> 8)}, getPartitionCount()}), append(indexes, index)
+		topics, indexes = append(topics, assignedTopic{id: topicID{byte(index), byte(index >> 8)}, partitionCount: getPartitionCount()}), append(indexes, index)
 	}
 	return topics, indexes
+}
+
+func setRandomRacks(topics []assignedTopic, random *rand.Rand, rackCount, replicaCount int) {
+	for index := range topics {
+		topics[index].racks = make([]rackSet, topics[index].partitionCount)
+		for partition := range topics[index].racks {
+			for _, rack := range random.Perm(rackCount)[:replicaCount] {
+				topics[index].racks[partition] |= 1 << rack
+			}
+		}
+	}
 }
 
 func countPartitions(a assignment) int { return len(slices.Collect(a.iteratePartitions())) }
 
 func TestAssignorsCoverEachPartitionOnceAndUniformBalances(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(200) {
+	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		topics, indexes := buildTopics(1+random.IntN(6), func() int { return 1 + random.IntN(20) })
 		var subscribers []subscriber
 		for range 8 {
 			subscribers = append(subscribers, subscriber{topicIndexes: slices.DeleteFunc(slices.Clone(indexes), func(int) bool { return random.IntN(3) == 0 })})
+			if seed >= 200 {
+				subscribers[len(subscribers)-1].rack = 1 << random.IntN(5) >> 1
+				setRandomRacks(topics, random, 4, 2)
+			}
 			for name, assign := range assignors {
 				targets := assign(topics, subscribers)
 				for topicIndex, topic := range topics {
@@ -75,15 +91,47 @@ func TestRangeAssignorCopartitions(t *testing.T) {
 		assignRanges(topics, []subscriber{{topicIndexes: indexes}, {topicIndexes: indexes}}))
 }
 
+func TestAssignorsGivePartitionsToTheRacksOfTheirReplicas(t *testing.T) {
+	t.Parallel()
+	topics, indexes := buildTopics(2, func() int { return 6 })
+	topics[0].racks, topics[1].racks = []rackSet{4, 2, 1, 4, 2, 1}, []rackSet{4, 2, 1, 5, 6, 3}
+	subscribers := []subscriber{{topicIndexes: indexes, rack: 1}, {topicIndexes: indexes, rack: 2}, {topicIndexes: indexes, rack: 4}}
+	first, second := topics[0].id, topics[1].id
+	require.Equal(t, []assignment{{first: {2, 5}, second: {2, 5}}, {first: {1, 4}, second: {1, 4}}, {first: {0, 3}, second: {0, 3}}},
+		assignRanges(topics, subscribers))
+	targets := assignUniformly(topics, subscribers)
+	for index, target := range targets {
+		require.Equal(t, 4, countPartitions(target))
+		for partition := range target.iteratePartitions() {
+			require.NotZero(t, topics[partition.topic[0]].racks[partition.index]&subscribers[index].rack, "partition %v", partition)
+		}
+		subscribers[index].previous = target
+	}
+	require.Equal(t, targets, assignUniformly(topics, subscribers))
+}
+
 // BenchmarkAssignors assigns 20,000 partitions of 100 topics after the 5,000th member has joined.
 func BenchmarkAssignors(b *testing.B) {
 	topics, indexes := buildTopics(100, func() int { return 200 })
-	for name, assign := range assignors {
+	for _, rackCount := range []int{0, 12} {
 		subscribers := slices.Repeat([]subscriber{{topicIndexes: indexes}}, maxMemberCount)
+		if rackCount > 0 {
+			setRandomRacks(topics, rand.New(rand.NewPCG(1, 0)), rackCount, 3)
+			for index := range subscribers {
+				subscribers[index].rack = 1 << (index % rackCount)
+			}
+		}
+		benchmarkAssignors(b, fmt.Sprint("racks=", rackCount), topics, subscribers)
+	}
+}
+
+func benchmarkAssignors(b *testing.B, label string, topics []assignedTopic, initial []subscriber) {
+	for name, assign := range assignors {
+		subscribers := slices.Clone(initial)
 		for index, target := range assign(topics, subscribers[:maxMemberCount-1]) {
 			subscribers[index].previous = target
 		}
-		b.Run(name, func(b *testing.B) {
+		b.Run(label+"/"+name, func(b *testing.B) {
 			for b.Loop() {
 				assign(topics, subscribers)
 			}

@@ -127,7 +127,8 @@ func (c *consumerMembership) handleHeartbeat(
 	c.reconcileMember(m, request.MemberEpoch, owned, request.MemberEpoch == joinEpoch)
 
 	response := &kmsg.ConsumerGroupHeartbeatResponse{
-		MemberID: &memberID, MemberEpoch: m.Epoch, HeartbeatIntervalMillis: int32(stableHeartbeatInterval.Milliseconds()),
+		MemberID: &memberID, MemberEpoch: m.Epoch,
+		HeartbeatIntervalMillis: min(int32(stableHeartbeatInterval.Milliseconds()), m.SessionTimeoutMillis/minHeartbeatsPerSession),
 	}
 	if c.Epoch > c.AssignmentEpoch || !c.isReconciled(m) {
 		response.HeartbeatIntervalMillis = int32(reconcilingHeartbeatInterval.Milliseconds())
@@ -190,10 +191,7 @@ func (c *consumerMembership) applySettings(
 ) int16 {
 	settings, isJoin := m.memberSettings, request.MemberEpoch == joinEpoch
 	if isJoin {
-		settings = memberSettings{
-			InstanceID: cmp.Or(request.InstanceID, m.InstanceID), ClientID: client.ID, ClientHost: client.Host,
-			SessionTimeoutMillis: int32(consumerSessionTimeout.Milliseconds()),
-		}
+		settings = memberSettings{InstanceID: cmp.Or(request.InstanceID, m.InstanceID), ClientID: client.ID, ClientHost: client.Host}
 	}
 	settings.RackID, settings.Assignor = cmp.Or(request.RackID, settings.RackID), *cmp.Or(request.ServerAssignor, &settings.Assignor)
 	if request.RebalanceTimeoutMillis >= 0 {
@@ -204,6 +202,7 @@ func (c *consumerMembership) applySettings(
 	}
 	n := c.group.partition.node
 	catalog, resolvedCatalog := n.GetCatalog(), m.resolvedCatalog
+	settings.SessionTimeoutMillis = int32(catalog.Settings.ConsumerSessionTimeoutMillis)
 	settings.Regex = *cmp.Or(request.SubscribedTopicRegex, &settings.Regex)
 	if settings.Regex == "" {
 		settings.RegexTopics = nil

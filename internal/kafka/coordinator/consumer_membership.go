@@ -13,10 +13,11 @@ import (
 )
 
 const (
-	consumerSessionTimeout = 45 * time.Second
 	// A member waits stableHeartbeatInterval to learn of a revocation, and reconcilingHeartbeatInterval for each later step.
 	stableHeartbeatInterval      = 3 * time.Second
 	reconcilingHeartbeatInterval = 500 * time.Millisecond
+	// minHeartbeatsPerSession shortens stableHeartbeatInterval for a short session.
+	minHeartbeatsPerSession = 3
 
 	// partitionOverheadBytes is charged for each partition of a subscribed topic.
 	partitionOverheadBytes = 128
@@ -67,6 +68,14 @@ func (m *consumerMember) startRevocationTimer(now time.Time) {
 	if m.revocationDeadline.IsZero() {
 		m.revocationDeadline = now.Add(time.Duration(m.RebalanceTimeoutMillis) * time.Millisecond)
 	}
+}
+
+// getRack returns "" for a member without client.rack.
+func (settings *memberSettings) getRack() string {
+	if settings.RackID == nil {
+		return ""
+	}
+	return *settings.RackID
 }
 
 // listTopics returns the sorted names to which the member subscribes.
@@ -160,7 +169,7 @@ func (c *consumerMembership) updateMember(m *consumerMember, memberID string, se
 	} else if code := c.group.checkMemberRoom(addedBytes); code != 0 {
 		return code
 	}
-	if isNew || m.Assignor != settings.Assignor || !slices.Equal(m.listTopics(), settings.listTopics()) {
+	if isNew || m.Assignor != settings.Assignor || m.getRack() != settings.getRack() || !slices.Equal(m.listTopics(), settings.listTopics()) {
 		c.advanceEpoch()
 	}
 	if c.unindexMember(m); !isNew {

@@ -17,9 +17,10 @@ import (
 
 // requestedCommit is one partition of an OffsetCommit request.
 type requestedCommit struct {
-	key    topicPartition
-	offset committedOffset
-	code   *int16 // in the response
+	key     topicPartition
+	topicID topicID // zero if the request has only the name
+	offset  committedOffset
+	code    *int16 // in the response
 }
 
 // CommitOffsets stores the acceptable offsets of a request atomically, and answers once they are committed.
@@ -36,7 +37,7 @@ func (c *Coordinator) commitOffsets(
 	var commits []requestedCommit
 	for topicIndex, topic := range request.Topics {
 		results := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
-		response.Topics[topicIndex] = kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: results}
+		response.Topics[topicIndex] = kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, TopicID: topic.TopicID, Partitions: results}
 		topicCode := checkTopic(topic.Topic)
 		for index, partition := range topic.Partitions {
 			offset := committedOffset{offset: partition.Offset, leaderEpoch: partition.LeaderEpoch}
@@ -53,7 +54,7 @@ func (c *Coordinator) commitOffsets(
 			case len(offset.metadata) > maxOffsetMetadataBytes:
 				result.ErrorCode = kerr.OffsetMetadataTooLarge.Code
 			default:
-				commits = append(commits, requestedCommit{topicPartition{topic.Topic, partition.Partition}, offset, &result.ErrorCode})
+				commits = append(commits, requestedCommit{topicPartition{topic.Topic, partition.Partition}, topic.TopicID, offset, &result.ErrorCode})
 			}
 		}
 	}
@@ -82,6 +83,9 @@ func (p *offsetsPartition) resolveCommits(request *kmsg.OffsetCommitRequest, com
 	for _, requested := range commits {
 		requested.offset.commitMillis = now
 		requested.offset.logGroup, *requested.code = resolvePartition(catalog, confirmation, requested.key)
+		if *requested.code == 0 && requested.topicID != (topicID{}) && requested.topicID != catalog.Topics[requested.key.topic].ID {
+			*requested.code = kerr.UnknownTopicID.Code
+		}
 		if *requested.code == 0 && p.groups[request.Group].mayCommitToDeletedTopic(catalog, request.MemberID, catalog.Topics[requested.key.topic]) {
 			*requested.code = kerr.UnknownTopicOrPartition.Code
 		}

@@ -8,19 +8,26 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/controller"
 )
 
 // FetchOffsets returns a consumer group's committed offsets, reflecting every acknowledged commit. Nil
 // topics select all those that pass checkTopic. With an error code, the result is nil. With requiresStable, an offset that
 // an open transaction may replace gets UNSTABLE_OFFSET_COMMIT.
 func (c *Coordinator) FetchOffsets(
-	ctx context.Context, groupID string, topics []kmsg.OffsetFetchRequestGroupTopic, requiresStable bool, checkTopic TopicCheck,
+	ctx context.Context, request kmsg.OffsetFetchRequestGroup, requiresStable bool, checkTopic TopicCheck,
 ) ([]kmsg.OffsetFetchResponseGroupTopic, int16) {
+	groupID, topics := request.Group, request.Topics
 	p, code := c.lockPartition(ctx, groupID)
 	if code != 0 {
 		return nil, code
 	}
 	code = p.relockAfterConfirming(ctx)
+	// As in Kafka, only a member of the consumer protocol that sends its epoch is checked.
+	if g := p.groups[groupID]; code == 0 && g != nil && g.consumers != nil && request.MemberID != nil && request.MemberEpoch >= 0 {
+		code = g.consumers.checkCommitter(*request.MemberID, nil, request.MemberEpoch)
+	}
 	// After a grant between the two checks, an offset that selectOffsets dropped would look uncommitted.
 	checkTopic = memoizeDenials(checkTopic)
 	offsets := p.groups[groupID].selectOffsets(topics, checkTopic)
@@ -29,8 +36,9 @@ func (c *Coordinator) FetchOffsets(
 		unstableCounts = maps.Clone(g.unstableCounts)
 	}
 	p.mutex.Unlock()
+	var catalog *controller.Catalog
 	if code == 0 {
-		code = p.dropStaleOffsets(ctx, offsets)
+		catalog, code = p.dropStaleOffsets(ctx, offsets)
 	}
 	if code == 0 {
 		code = p.loadMetadata(ctx, offsets)
@@ -58,11 +66,17 @@ func (c *Coordinator) FetchOffsets(
 	results := make([]kmsg.OffsetFetchResponseGroupTopic, len(topics))
 	isListed := map[topicPartition]bool{} // a repeated partition must not multiply its metadata
 	for index, topic := range topics {
-		results[index].Topic = topic.Topic
+		results[index].Topic, results[index].TopicID = topic.Topic, topic.TopicID
 		topicCode := checkTopic(topic.Topic)
+		switch current := findLiveTopicByName(catalog, topic.Topic); {
+		case topic.TopicID == topicID{} && current != nil:
+			results[index].TopicID = current.ID
+		case topic.TopicID != topicID{} && (current == nil || current.ID != topic.TopicID):
+			topicCode = cmp.Or(topicCode, kerr.UnknownTopicID.Code)
+		}
 		for _, partition := range topic.Partitions {
 			key := topicPartition{topic.Topic, partition}
-			if isListed[key] {
+			if isListed[key] && topicCode != kerr.UnknownTopicID.Code { // unknown IDs share a name
 				continue
 			}
 			isListed[key] = true
@@ -125,20 +139,21 @@ func (g *group) selectOffsets(topics []kmsg.OffsetFetchRequestGroupTopic, checkT
 	return offsets
 }
 
-// dropStaleOffsets removes the offsets whose log group no longer has their partition's name, or returns an error code.
-func (p *offsetsPartition) dropStaleOffsets(ctx context.Context, offsets map[topicPartition]committedOffset) int16 {
+// dropStaleOffsets removes the offsets whose log group no longer has their partition's name. It returns the catalog in which
+// the others have theirs, or an error code.
+func (p *offsetsPartition) dropStaleOffsets(ctx context.Context, offsets map[topicPartition]committedOffset) (*controller.Catalog, int16) {
 	confirmation := p.confirmPartitions(ctx, slices.Collect(maps.Keys(offsets)))
 	catalog := p.node.GetCatalog()
 	for key, offset := range offsets {
 		logGroup, code := resolvePartition(catalog, confirmation, key)
 		if code != 0 && code != kerr.UnknownTopicOrPartition.Code {
-			return code
+			return nil, code
 		}
 		if logGroup != offset.logGroup {
 			delete(offsets, key)
 		}
 	}
-	return 0
+	return catalog, 0
 }
 
 func compareTopicPartitions(a, b topicPartition) int {

@@ -28,7 +28,7 @@ func (c *consumerMembership) listSubscribedTopics(catalog *controller.Catalog) (
 	for _, name := range slices.Sorted(maps.Keys(c.subscriberCounts)) {
 		if topic := findLiveTopicByName(catalog, name); topic != nil {
 			indexByName[name] = len(topics)
-			topics = append(topics, assignedTopic{topic.ID, len(topic.Groups)})
+			topics = append(topics, assignedTopic{id: topic.ID, partitionCount: len(topic.Groups)})
 		}
 	}
 	return topics, indexByName
@@ -54,14 +54,14 @@ func (c *consumerMembership) updateTargets() {
 	}
 	c.checkedCatalog = weak.Make(catalog)
 	if start := time.Now(); c.Epoch > c.AssignmentEpoch && !start.Before(c.nextAssignTime) {
-		c.assignPartitions(topics, indexByName)
+		c.assignPartitions(catalog, topics, indexByName)
 		if duration := time.Since(start); duration > time.Millisecond {
 			c.nextAssignTime = time.Now().Add(min(assignPauseFactor*duration, stableHeartbeatInterval))
 		}
 	}
 }
 
-func (c *consumerMembership) assignPartitions(topics []assignedTopic, indexByName map[string]int) {
+func (c *consumerMembership) assignPartitions(catalog *controller.Catalog, topics []assignedTopic, indexByName map[string]int) {
 	members, votes := c.listMembers(), map[string]int{}
 	subscribers := make([]subscriber, len(members))
 	for index, m := range members {
@@ -73,6 +73,7 @@ func (c *consumerMembership) assignPartitions(topics []assignedTopic, indexByNam
 			}
 		}
 	}
+	setRacks(catalog, members, topics, subscribers)
 	c.Assignor, c.AssignmentEpoch = defaultAssignor, c.Epoch
 	for _, name := range slices.Sorted(maps.Keys(assignors)) {
 		if votes[name] > votes[c.Assignor] {

@@ -22,7 +22,7 @@ const minJoiningCommitVersion = 5
 func (c *Coordinator) CommitTransactionalOffsets(ctx context.Context, request *kmsg.TxnOffsetCommitRequest, checkTopic TopicCheck) *kmsg.TxnOffsetCommitResponse {
 	plain := &kmsg.OffsetCommitRequest{Group: request.Group, Generation: request.Generation, MemberID: request.MemberID, InstanceID: request.InstanceID}
 	for _, topic := range request.Topics {
-		converted := kmsg.OffsetCommitRequestTopic{Topic: topic.Topic}
+		converted := kmsg.OffsetCommitRequestTopic{Topic: topic.Topic, TopicID: topic.TopicID}
 		for _, partition := range topic.Partitions {
 			converted.Partitions = append(converted.Partitions, kmsg.OffsetCommitRequestTopicPartition{
 				Partition: partition.Partition, Offset: partition.Offset, LeaderEpoch: partition.LeaderEpoch, Metadata: partition.Metadata,
@@ -32,7 +32,7 @@ func (c *Coordinator) CommitTransactionalOffsets(ctx context.Context, request *k
 	}
 	response := &kmsg.TxnOffsetCommitResponse{}
 	for _, topic := range c.commitOffsets(ctx, plain, request, checkTopic).Topics {
-		converted := kmsg.TxnOffsetCommitResponseTopic{Topic: topic.Topic}
+		converted := kmsg.TxnOffsetCommitResponseTopic{Topic: topic.Topic, TopicID: topic.TopicID}
 		for _, partition := range topic.Partitions {
 			converted.Partitions = append(converted.Partitions, kmsg.TxnOffsetCommitResponseTopicPartition(partition))
 		}
