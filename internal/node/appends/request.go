@@ -44,7 +44,9 @@ type Request struct {
 	// WaitForAdmission keeps the append queued, in order, until Timeout instead of refusing it with
 	// ErrOverloaded. The caller bounds how many bytes it has waiting.
 	WaitForAdmission bool
-	Timeout          time.Duration
+	// UsesDiskReserve admits the append on a full disk. The caller bounds the bytes that it writes there.
+	UsesDiskReserve bool
+	Timeout         time.Duration
 	// Done is called exactly once, on the loop. It must not block.
 	Done func(Result)
 

@@ -168,8 +168,10 @@ func (s *Service) attemptOnLoop(request *Request, hasTurn bool) attemptOutcome {
 
 	switch s.Admission.CheckBounds(g) {
 	case admission.DiskFull:
-		request.refuseForLoad(nodeerr.ErrDiskFull)
-		return appendRefused
+		if !request.UsesDiskReserve {
+			request.refuseForLoad(nodeerr.ErrDiskFull)
+			return appendRefused
+		}
 	case admission.Overloaded:
 		if !request.WaitForAdmission && s.Compactor.ExceedsCatchUpBound(g) && s.Backfill.HasUnfillableGap(g) {
 			request.refuseForLoad(nodeerr.ErrOverloaded) // only an operator can end that
@@ -316,4 +318,9 @@ func (s *Service) ExpireAppends(g *group.Group) {
 			g.ExpireWaiters(math.MaxInt64)
 		}
 	}
+}
+
+// IsDiskFull reports that g, which this node leads, takes only appends with UsesDiskReserve.
+func (s *Service) IsDiskFull(g *group.Group) bool {
+	return s.Admission.CheckBounds(g) == admission.DiskFull
 }

@@ -68,6 +68,7 @@ type Access interface {
 // Appends is implemented by appends.Service.
 type Appends interface {
 	StartAppend(request *appends.Request)
+	IsDiskFull(g *group.Group) bool
 }
 
 // Reads is implemented by reads.Service.

@@ -75,6 +75,9 @@ func (p *partition) attemptRequest(r *request) {
 	case !r.createsID:
 		p.answerRequest(r, nil, nodeerr.ErrUnknownTransactionalID)
 		return
+	case p.isDiskFull():
+		r.done(nodeerr.ErrDiskFull)
+		return
 	case !p.makeRoom():
 		r.done(ErrNoRoom)
 		return
@@ -96,6 +99,10 @@ func (p *partition) attemptRequest(r *request) {
 		p.answerRequest(r, e, err)
 	}
 }
+
+// isDiskFull means that a request may change an entry only to end its transaction. That takes a few records from the disk's
+// reserve. A refusal would block readers past the timeout, and with them the compaction that frees the disk.
+func (p *partition) isDiskFull() bool { return p.service.Appends.IsDiskFull(p.group) }
 
 func (p *partition) answerRequest(r *request, e *entry, result error) {
 	p.writer.waitForEntry(e, r.deadline, func(err error) {
@@ -143,6 +150,9 @@ func (s *Service) InitProducer(init InitRequest, done func(Producer, error)) {
 		id: init.ID, createsID: true, done: func(err error) { done(granted, err) },
 		attempt: func(p *partition, e *entry) (isChanged bool, err error) {
 			if granted == NoProducer {
+				if !e.isOngoing() && p.isDiskFull() {
+					return false, nodeerr.ErrDiskFull
+				}
 				if isChanged, err = e.initProducer(p, init.Expected, init.Owner, init.Timeout); err == nil {
 					granted = e.producer
 				}
@@ -179,6 +189,9 @@ func (p *partition) addGroups(e *entry, producer Producer, groups []ids.Group) (
 	if p.usedBytes >= 2*p.getMaxBytes() {
 		return false, ErrNoRoom
 	}
+	if p.isDiskFull() && producer == e.producer && slices.ContainsFunc(groups, func(id ids.Group) bool { return e.checkGroup(producer, id) != nil }) {
+		return false, nodeerr.ErrDiskFull
+	}
 	isChanged, err = e.addGroups(p, e.id, producer, groups)
 	return isChanged, e.checkMarkers(err)
 }
@@ -208,6 +221,9 @@ func (s *Service) EndTransaction(end EndRequest, done func(Producer, error)) {
 					return false, nodeerr.ErrOutdatedConnection
 				}
 				e.connectionTime = end.ConnectionTime
+			}
+			if isEmptyAbort := end.BumpsEpoch && !end.IsCommit && end.Producer == e.producer && !e.isOngoing(); isEmptyAbort && p.isDiskFull() {
+				return false, nodeerr.ErrDiskFull
 			}
 			isChanged, err := e.endTransaction(p, end.Producer, end.IsCommit, end.BumpsEpoch)
 			next = e.producer

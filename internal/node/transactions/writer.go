@@ -100,6 +100,7 @@ func (w *writer) startWrites() {
 		w.open = append(w.open, next)
 		p.service.Appends.StartAppend(&appends.Request{
 			Group: p.group.ID, Batch: batch.Build(records), RequiredTerm: p.term, WaitForAdmission: true, Timeout: writeTimeout,
+			UsesDiskReserve: true, // see partition.isDiskFull
 			Done: func(result appends.Result) {
 				next.isDone, next.err = true, result.Err
 				w.finishWrites()
