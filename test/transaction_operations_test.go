@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
 
 	"pacelog/internal/api"
@@ -108,6 +109,38 @@ func TestRecoveryOfAllGroupsEndsOpenTransactions(t *testing.T) {
 			waitForOutput(c, "committed\nplain\nsuccessor\n", "consume", "t")
 		})
 	}
+}
+
+// The coordinators keep their majority, and decide two transactions while their partition has none.
+func TestRecoveredPartitionGetsTheOutcomesOfItsTransactions(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.MustRun("", "cluster", "config", controller.MaintenanceSetting+"=true") // The coordinators stay on the first three nodes.
+	committing := newTransactionalClient(c, "committing", "t", transactionProtocols["version1"])
+	_, _, err := committing.ProducerID(t.Context())
+	require.NoError(t, err)
+	lost := []ids.Node{c.AddNode("rack-2"), c.AddNode("rack-3")}
+	c.WaitUntilHealthy()
+	creation := kmsg.NewPtrCreateTopicsRequest()
+	creation.Topics = []kmsg.CreateTopicsRequestTopic{{
+		Topic: "t", NumPartitions: -1, ReplicationFactor: -1, ReplicaAssignment: []kmsg.CreateTopicsRequestTopicReplicaAssignment{{Replicas: []int32{4, 5, 1}}},
+	}}
+	created, err := creation.RequestWith(t.Context(), c.NewKafkaClient())
+	require.NoError(t, err)
+	require.Zero(t, created.Topics[0].ErrorCode)
+	aborting, open := newTransactionalClient(c, "aborting", "t"), newTransactionalClient(c, "open", "t")
+	writeTransaction(t, committing, "k=committed")
+	writeTransaction(t, aborting, "k=aborted")
+	writeTransaction(t, open, "k=open")
+	c.RequireEqualReplicas()
+	c.Wipe(lost...)
+	require.NoError(t, committing.EndTransaction(t.Context(), kgo.TryCommit))
+	require.NoError(t, aborting.EndTransaction(t.Context(), kgo.TryAbort))
+	recoverGroups(c, lost, "t:0")
+	require.NoError(t, open.ProduceSync(t.Context(), kgo.StringRecord("continued")).FirstErr())
+	require.NoError(t, open.EndTransaction(t.Context(), kgo.TryCommit))
+	runTransaction(t, aborting, kgo.TryCommit, "k=next")
+	waitForOutput(c, "committed\nopen\ncontinued\nnext\n", "consume", "t")
 }
 
 func TestProducerAbortsAndContinuesAfterATimeout(t *testing.T) {

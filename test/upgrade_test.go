@@ -7,8 +7,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
@@ -84,10 +86,17 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 				})
 			}
 		}
+		require.Error(t, newTransactionalClient(cluster, "id", topic, kgo.RetryTimeout(time.Second)).BeginTransaction())
 		require.Equal(t, formatNumberedLines(0, 100), c.MustRun("", "consume", topic))
 		c.RequireEqualReplicas()
 	}
 	require.Equal(t, "The cluster version is 5.\n", c.MustRun("", "cluster", "finalize-upgrade"))
+	// The groups of after-1 were created while two nodes ran the release.
+	transactional := newTransactionalClient(cluster, "id", "after-1", kgo.RecordPartitioner(kgo.ManualPartitioner()))
+	runTransaction(t, transactional, kgo.TryAbort, "k=aborted")
+	writeTransaction(t, transactional, "k=committed")
 	restartWithBacklog(1, current)
+	require.NoError(t, transactional.EndTransaction(t.Context(), kgo.TryCommit))
+	waitForOutput(cluster, formatNumberedLines(0, 100)+"committed\n", "consume", "after-1")
 	c.finishLoad()
 }

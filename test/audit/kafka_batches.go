@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 )
 
 var errNoResponse = errors.New("a request with acks=0 has no response")
@@ -35,7 +36,9 @@ func (w *workload) newBatchProducer(group Group, extra ...kgo.Opt) *batchProduce
 }
 
 func (w *workload) newBatchProducerAs(user login, group Group, extra ...kgo.Opt) *batchProducer {
-	p := &batchProducer{workload: w, client: w.newKafkaClientAs(user, append(extra, kgo.DisableIdempotentWrite())...), group: group, producerID: -1}
+	versions := kversion.Stable()
+	versions.SetMaxKeyVersion(kmsg.Produce.Int16(), 12) // The last with topic names.
+	p := &batchProducer{workload: w, client: w.newKafkaClientAs(user, append(extra, kgo.DisableIdempotentWrite(), kgo.MaxVersions(versions))...), group: group, producerID: -1}
 	p.pickBroker()
 	return p
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -141,10 +142,13 @@ func TestProducersContinueAtAReusedSequence(t *testing.T) {
 		binary.BigEndian.PutUint16(data[51:], uint16(stored[0].ProducerEpoch))
 		binary.BigEndian.PutUint32(data[53:], uint32(len(stored)))
 		binary.BigEndian.PutUint32(data[17:], crc32.Checksum(data[21:], crc32.MakeTable(crc32.Castagnoli)))
+		client := s.NewKafkaClient()
+		topics, err := kadm.NewClient(client).ListTopics(s.t.Context(), affectedTopic)
+		require.NoError(s.t, err)
 		request := &kmsg.ProduceRequest{Acks: -1, TimeoutMillis: 10_000, Topics: []kmsg.ProduceRequestTopic{
-			{Topic: affectedTopic, Partitions: []kmsg.ProduceRequestTopicPartition{{Records: data}}},
+			{TopicID: topics[affectedTopic].ID, Partitions: []kmsg.ProduceRequestTopicPartition{{Records: data}}},
 		}}
-		response, err := request.RequestWith(s.t.Context(), s.NewKafkaClient().Broker(int(s.WaitForLeader(affectedTopic+":0"))))
+		response, err := request.RequestWith(s.t.Context(), client.Broker(int(s.WaitForLeader(affectedTopic+":0"))))
 		require.NoError(s.t, err)
 		require.EqualValues(s.t, len(stored), response.Topics[0].Partitions[0].BaseOffset)
 	})
