@@ -209,3 +209,4 @@ the two fixtures below that gained a miss share, had no second reader.
 | The simulator's checks | They skip the transaction coordinator's groups, and know markers and aborted records | No limit changed. The coordinator's availability is checked on real processes only |
 | `TestNewestPartitionsAreThoseThatNoOtherReplaces` | Two cases expected an answer although another partition may have removed a newer record | They expect a refusal. The answer after a growth is kept for a named partitioner |
 | `TestRemovedStoreIsDeletedAfterItsLastUse` | It uses a real scheduler, because a store now has that of its disk | The same assertions |
+| `TestMalformedRequestClosesItsConnectionAndWritesNothing`, `TestNewerAPIVersionsGetsTheSupportedRange`, `TestProducersContinueAtAReusedSequence`, the audit's batch producer | Produce 13 and ApiVersions 5 are served | As strict: the unsupported version is 14, and a hand-built Produce has the topic ID or stays at version 12 |

@@ -24,6 +24,22 @@ from the most loaded members first, and finds recipients in one heap per distinc
 `BenchmarkAssignors` (5,000 members, 100 topics, 20,000 partitions; one run on a heavily loaded 2.8 GHz Xeon, so an indication only): uniform 25 ms, range 13 ms.
 One assignment per join would hold the mutex for up to two minutes while 5,000 members start, so each is followed by a pause of nine times its duration.
 
+### Racks
+
+Locality is a second pass over either assignor's result: two members exchange partitions if that adds one with a replica in its member's rack. An exchange keeps the counts,
+so neither assignor changed, and `range` exchanges an index of all co-partitioned topics at once. Partitions with the same racks and the same owner's rack are interchangeable,
+so the search is over those classes. It is a local optimum: a gain that needs a cycle of three members without a gaining pair is missed. A minimum-cost matching would find it, and was not built.
+With 12 racks, `BenchmarkAssignors` takes 39 ms instead of 13 (uniform) and 15 instead of 6 (range), in one run on a loaded AMD EPYC.
+The racks are not part of the topics' hash, because every moved replica would then rebalance each consumer group of its topic.
+
+## Versions with topic IDs
+
+The front end turns each ID into a name, and the coordinator compares the ID again in the catalog from which it takes the log group. An unknown ID is refused only after
+the catalog has been confirmed. Produce keeps the ID's bytes as the key of its refused sequences, so a batch that was refused for an ID unknown at that moment still precedes its successors.
+
+A wrong guess: ApiVersions 5 first ignored a wrong node ID, for the proxy's sake. The proxy never sends a client to another node, so the check is now that of KIP-1242.
+A program that sends a hand-built Produce through a negotiating client must now fill in the topic ID, as with Kafka 4.1; two tests did not.
+
 ## Offsets in transactions
 
 The offsets log is an ordinary participant, so its markers arrive in the log. If writers registered their records and a reader applied markers,

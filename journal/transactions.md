@@ -103,22 +103,33 @@ A directed test found that a producer of version 1 could not continue after a ti
 so its next transaction got the fatal `PRODUCER_FENCED`. Refusing the abort, as Kafka does, would also stop the clients that abort after a failed Produce and then take a new epoch.
 The abort now restores the old epoch, which was fenced only so that the rest of the transaction could not commit. An InitProducerId that returns the new epoch stores that fact, so a delayed abort cannot revoke it.
 
-## Diagnosis beside Kafka
+## Full disks
 
-These are single runs on a shared machine, not benchmarks: 3 nodes and the clients on 12 cores, one disk, Java 4.4.0 producers in closed loops, and one record of 100 bytes
-for each transaction. Kafka 4.4.0 had `min.insync.replicas=2`, a heap of 1 GiB for each broker, and 28 s of warm-up.
+The coordinator's records were ordinary appends, so with full disks no transaction could end, not even by its timeout. Compaction stops at an open transaction,
+so a compacted topic could not free the disks either (`TestTransactionsEndOnFullDisks`). The records now use the disk's reserve, as markers do.
+Exempting only the writes that contain an outcome would not bound them: a write takes all changed entries, so new transactions would start with each, and end later.
+The requests are therefore refused instead, before they change an entry, unless they end a transaction.
 
-| System | 1 producer, per second | Commit p99 | 200 producers, per second | Commit p99 |
-|---|---|---|---|---|
-| pacelog | 277 | 2.7 ms | 9,703 | 13.9 ms |
-| Kafka without fsync | 20 | 4.8 ms | 3,104 | 12.7 ms |
-| Kafka with `log.flush.interval.messages=1` | 18 | 7.1 ms | 547 | 29.1 ms |
+## Beside Kafka
 
-Kafka's 50 ms for one producer is nearly the same with and without fsync, so it is probably its backoffs, which a producer that pauses between transactions does not pay.
-With franz-go, Kafka's figures for 200 producers were far lower and many producers stalled for 5 s, so that comparison was discarded.
+`bench/transactions/run.sh` on an otherwise idle 32-core AMD EPYC with one virtual disk: 3 nodes of 3 cores, Java 4.4.0 producers on 7 cores in closed loops, one record of 100 bytes
+for each transaction, 12 partitions, 24 s of warm-up and 6 s for each figure. Kafka 4.4.0 had `min.insync.replicas=2`. Each run read every record back once. The cells list three runs.
+The runs without fsync shared the machine with another benchmark on 16 other cores.
 
-At 200 producers a node used 0.9 cores, and no function of the coordinator stood out. A transaction took about four times as long as a plain append, so the commits in sequence are the limit.
+| System | 1 producer, per second | Commit p99, ms | 200 producers, per second | Commit p99, ms | Whole transaction p99, ms |
+|---|---|---|---|---|---|
+| pacelog | 437, 402, 372 | 1.2, 1.3, 1.8 | 15,082, 14,891, 10,926 | 10.0, 9.8, 14.8 | 24, 25, 34 |
+| Kafka without fsync, backoffs of 20 ms | 22, 22, 21 | 6.1, 1.9, 6.5 | 2,621, 3,147, 2,024 | 11.0, 9.3, 19.5 | 292, 208, 273 |
+| Kafka without fsync, backoffs of 1 ms | 146, 144, 144 | 3.0, 2.9, 4.0 | 2,139, 2,100, 2,265 | 16.4, 16.0, 12.5 | 322, 450, 286 |
+| Kafka with fsync, backoffs of 1 ms | 42, 41, 48 | 11.7, 9.9, 8.9 | 412, 435, 443 | 58.4, 54.2, 45.6 | 1,125, 1,009, 1,267 |
 
-A plain append gains only tests of one attribute bit. Alternating runs of 200 producers gave 50,700, 40,800 and 44,200 appends/s before, and 41,100, 46,300 and 41,700 after; that noise would hide a change of 10%.
+The goal was twice Kafka's rate with fsync, and no less than its rate without. The worst run has 7.7 and 25 times the former's best, and 2.5 and 3.5 times the latter's.
+
+Kafka answers `CONCURRENT_TRANSACTIONS` until the previous markers are written, and its broker retries after 20 ms by default. That backoff is most of a lone producer's 46 ms,
+so it was also run with 1 ms. Its JVMs may still have been compiling after 24 s on 3 cores. With franz-go, many of 200 producers stalled on Kafka for 5 s, so that comparison was discarded.
+
+A lone transaction takes 2.2 to 2.5 ms, of which the commit request is 0.7 to 0.9: the three commits in sequence are the limit.
+
+A plain append gains only tests of one attribute bit.
 
 Flink 2.2.1 with its Kafka connector 5.0.0 wrote each of 10,000 records once across three task failures, with both of its strategies for naming transactions.
