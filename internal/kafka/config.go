@@ -36,6 +36,7 @@ type Node interface {
 	IsNodeAlive(id ids.Node) bool
 	IsNodeSilent(id ids.Node) bool
 	HasLeftAsUnfit() bool
+	ObserveClientSegments(segments *node.ClientSegments)
 	ListViewChanges(sequence uint64) node.ViewChanges
 	ConfirmLiveness(nodes []ids.Node, done func(error))
 	AllocateProducerID() int64

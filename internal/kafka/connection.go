@@ -63,7 +63,8 @@ type connection struct {
 	appendStream         node.Stream
 	refused              refusedSequences
 	skipped              skippedSequences
-	redirects            redirectPeriod        // shared with the writers
+	redirects            redirectPeriod // shared with the writers
+	losses               lossSample
 	pendingAppends       []*node.AppendRequest // parsed from the current read, not yet passed to the node
 	responses            responseQueue         // shared with the node's loop and the writers
 	hasProduced          bool

@@ -30,6 +30,7 @@ type fakeNode struct {
 	mayHaveMissedChanges atomic.Bool
 	isCatalogLoading     atomic.Bool
 	hasLeftAsUnfit       atomic.Bool
+	clientSegments       atomic.Pointer[node.ClientSegments] // the latest that the server reported
 	isIsolated           atomic.Bool
 	hasLostSetting       atomic.Bool // a command with KeepsRecords then ends with node.ErrLostSetting
 	// isDeposed makes reads and appends fail while the views still name this node as the leader.

@@ -161,6 +161,7 @@ func (c *connection) writeProduceResponses() {
 	var err error
 	if len(e.data) > 0 && c.responses.dropCause == nil { // otherwise the output is closed, and a failed write would end dropGracePeriod
 		_, err = c.output.Write(e.data)
+		c.losses.hasNewResponse.Store(true)
 	}
 	backlogBytes := len(e.data)
 	e.release()

@@ -191,13 +191,15 @@ func (s *Server) superviseConnections() {
 		case <-ticker.C:
 			now := int64(time.Since(s.startTime))
 			previous := s.uptime.Swap(now)
-			for _, c := range s.listConnections() {
+			connections := s.listConnections()
+			for _, c := range connections {
 				// Comparing with the previous tick makes up for the clock's age when the deadline was set.
 				if c.deadline.Load() <= previous {
 					c.abort(closeTimedOut)
 				}
 			}
 			s.promptMetadataRefreshes()
+			s.sampleClientLosses(connections)
 		}
 	}
 }

@@ -13,3 +13,6 @@ func hasQueuedPackets(*loop.Socket) bool { return false }
 func isOutputAcknowledged(*loop.Socket) bool { return false }
 
 func isHandshakeAbandoned(*net.TCPConn) bool { return false }
+
+// getSegmentCounters knows none, because macOS has no TCP_INFO.
+func getSegmentCounters(*loop.Socket) (segmentCounters, bool) { return segmentCounters{}, false }

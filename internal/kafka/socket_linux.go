@@ -55,3 +55,13 @@ func isHandshakeAbandoned(conn *net.TCPConn) (isAbandoned bool) {
 	})
 	return isAbandoned
 }
+
+// getSegmentCounters returns false for a closed socket.
+func getSegmentCounters(socket *loop.Socket) (counters segmentCounters, isKnown bool) {
+	_ = socket.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			counters, isKnown = segmentCounters{sent: info.Data_segs_out, retransmitted: info.Total_retrans}, true
+		}
+	})
+	return counters, isKnown
+}

@@ -71,6 +71,9 @@ type Health struct {
 
 	// MissShare is MissShare.Total. It has its own message, and is not part of the encoding.
 	MissShare float64
+	// ClientMissBound is the most appends that packet loss on the node's client links is likely to delay, as a share. It
+	// is 0 for a node without producers, and travels with MissShare.
+	ClientMissBound float64
 	// UnfitShare is MissShare.Recurring while the node is unfit, and otherwise 0; see judgeOutcome. Only the node
 	// itself knows it. Its peers see the election backoff.
 	UnfitShare float64
@@ -180,6 +183,7 @@ type Monitor struct {
 	loopMisses                     MissMeter
 	overloadMisses                 MissMeter     // loopMisses, and the slow samples of an overload
 	overloadMissEnd                time.Duration // until when judgeOutcome reads overloadMisses
+	clientLosses                   clientLossMeter
 	outcome                        outcome
 	fullHeadroomTime               time.Duration // when HeadroomAge reaches its bound
 }
@@ -277,6 +281,6 @@ func (m *Monitor) UpdateHealth(now time.Duration, c Conditions) Health {
 		IsInElectionBackoff: m.IsActive(now) || c.IsCutOffFromQuorum, HeadroomAge: headroomAge,
 		IsQueueing: isQueueing, WasQueueing: m.queueing.countSamples() >= overloadExitCount,
 		Delay: m.delay, Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
-		MissShare: m.outcome.share.Total, UnfitShare: unfitShare,
+		MissShare: m.outcome.share.Total, UnfitShare: unfitShare, ClientMissBound: m.clientLosses.missBound,
 	}
 }

@@ -34,14 +34,14 @@ type outcome struct {
 
 // judgeOutcome is the rule for all intermittent faults. A node is unfit if over maxMissShare of the appends that it led
 // would miss the target, and at least half of its peers would serve clearly better. If linksCarryOverload, the
-// node's own load explains its round trips, and would move with its groups.
-func judgeOutcome(now time.Duration, loop *MissMeter, peers []PeerOutcome, linksCarryOverload bool) outcome {
+// node's own load explains its round trips and retransmissions, and would move with its groups.
+func judgeOutcome(now time.Duration, loop *MissMeter, clientShare float64, peers []PeerOutcome, linksCarryOverload bool) outcome {
 	loopShare := loop.GetShare(now)
 	linkShare, hasRecentLinkMiss := getOwnLinkShare(now, peers)
 	result := outcome{share: loopShare, hasRecentMiss: loop.HasRecentMiss(now)}
 	if !linksCarryOverload {
-		result.share = MissShare{max(loopShare.Total, linkShare.Total), max(loopShare.Recurring, linkShare.Recurring)}
-		result.hasRecentMiss = result.hasRecentMiss || hasRecentLinkMiss
+		result.share = MissShare{max(loopShare.Total, linkShare.Total, clientShare), max(loopShare.Recurring, linkShare.Recurring, clientShare)}
+		result.hasRecentMiss = result.hasRecentMiss || hasRecentLinkMiss || clientShare > 0
 	}
 	betterCount := 0
 	for index := range peers {
@@ -57,9 +57,11 @@ func judgeOutcome(now time.Duration, loop *MissMeter, peers []PeerOutcome, links
 			betterCount++
 		}
 	}
-	result.isUnfit = result.share.Recurring > maxMissShare && betterCount > 0 && 2*betterCount >= len(peers)
+	result.isUnfit = result.share.Recurring > maxMissShare && isAtLeastHalf(betterCount, len(peers))
 	return result
 }
+
+func isAtLeastHalf(count, total int) bool { return count > 0 && 2*count >= total }
 
 // getOwnLinkShare returns the misses that most links have in common, which the node itself therefore causes. A single
 // link does not show which of its ends is at fault.
@@ -89,7 +91,7 @@ func (m *Monitor) JudgeOutcome(now time.Duration, peers []PeerOutcome) (missShar
 	if now < m.overloadMissEnd {
 		misses = &m.overloadMisses
 	}
-	m.outcome = judgeOutcome(now, misses, peers, now < max(m.overloadMemoryEnd, m.queueingMemoryEnd))
+	m.outcome = judgeOutcome(now, misses, m.clientLosses.attributeLoss(now, peers), peers, now < max(m.overloadMemoryEnd, m.queueingMemoryEnd))
 	switch {
 	case !m.outcome.isUnfit:
 	case !m.IsActive(now):

@@ -1,15 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/batch"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
 )
@@ -54,27 +51,4 @@ func TestLastingDiskOverloadMovesTheGroupsWithinFiveSeconds(t *testing.T) {
 			require.Equal(t, []string{leadership.ReasonOverload}, s.listChangeReasons(dataGroup))
 		})
 	}
-}
-
-func TestPacketLossOnClientLinksAloneMovesTheGroups(t *testing.T) {
-	t.Parallel()
-	runGrayScenario(t, func(s *scenario, groups []ids.Group) {
-		s.leader.uplink.clientRetransmissionRate = 0.05
-		defer func() { s.leader.uplink.clientRetransmissionRate = 0 }()
-		const appendCount = 200
-		lateCount := 0
-		for range appendCount {
-			client := s.addProducer(plainProducer, dataGroup)
-			client.produce([]batch.Record{{Key: []byte("key")}})
-			if s.scheduler.RunFor(grayLatencyTarget); client.acknowledgedOffset < 0 {
-				lateCount++
-			}
-		}
-		require.Greater(t, lateCount, appendCount/100)
-		var err error
-		if groupCount := countLedGroups(s.leader, groups); groupCount > 0 {
-			err = fmt.Errorf("the node with packet loss still leads %d groups", groupCount)
-		}
-		expectedtest.RequireFailure(t, err, "the node with packet loss still leads")
-	})
 }

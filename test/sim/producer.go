@@ -190,11 +190,7 @@ func (p *producer) sendAttempt(a *appendModel) {
 	request.Done = func(result node.AppendResult) {
 		finish()
 		// The model learns of the commit at the end of the node's batch.
-		delay := c.profile.networkDelay
-		if rate := target.uplink.clientRetransmissionRate; rate > 0 && c.drawChance(rate) {
-			delay += retransmissionTimeout
-		}
-		c.scheduler.After(delay, func() { p.handleResult(a, target, result) })
+		c.scheduler.After(c.profile.networkDelay+p.sendResponse(target), func() { p.handleResult(a, target, result) })
 	}
 	target.observeAppend(request)
 	target.node.Append(request)

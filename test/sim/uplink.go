@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"net/netip"
 	"time"
 
+	"pacelog/internal/node"
 	"pacelog/internal/transport"
 )
 
@@ -21,8 +23,8 @@ type uplink struct {
 	idleTime       time.Duration
 	// retransmissionRate is the share of frames that TCP delivers after retransmissionTimeout, ahead of the later ones.
 	retransmissionRate float64
-	// clientRetransmissionRate is that share of the responses to producers.
-	clientRetransmissionRate float64
+	// getClientRetransmissionRate, if set, returns that share of the responses to one client host.
+	getClientRetransmissionRate func(hostIndex int) float64
 	// hasDeepQueue keeps the frames that a lane with a long delay would drop.
 	hasDeepQueue bool
 }
@@ -34,6 +36,24 @@ func (u *uplink) sendFrame(now time.Duration, lane transport.Lane, size int) tim
 	}
 	u.idleTime = max(u.idleTime, now) + getTransferTime(int64(size), u.bytesPerSecond)
 	return u.idleTime
+}
+
+// clientHostCount is the number of hosts on which the producers run, in turn.
+const clientHostCount = 100
+
+// sendResponse returns how long TCP delays a response to p, and counts its segment as a front end would.
+func (p *producer) sendResponse(from *process) (delay time.Duration) {
+	if from.uplink.getClientRetransmissionRate == nil {
+		return 0
+	}
+	hostIndex, retransmittedCount := int(p.id%clientHostCount), int64(0)
+	if p.cluster.drawChance(from.uplink.getClientRetransmissionRate(hostIndex)) {
+		delay, retransmittedCount = retransmissionTimeout, 1
+	}
+	var segments node.ClientSegments
+	segments.AddSegments(netip.AddrFrom4([4]byte{192, 0, 2, byte(hostIndex)}), 1, retransmittedCount)
+	from.node.ObserveClientSegments(&segments)
+	return delay
 }
 
 // checkLaneStuck reports whether a frame is lost to a large packet. As in TCP, such a packet holds back all later
