@@ -21,7 +21,7 @@ func TestPackagedProxyUnitServesTheAddressInThePackagedConfigFile(t *testing.T) 
 	n.startContainer(container{host: "127.0.0.1", command: []string{
 		"pacelog", "serve", "--config", repositoryRoot + "/packaging/pacelog.yaml", "--data-dir", t.TempDir(),
 		"--kafka-addr=127.0.0.1:9092", "--peer-addr=127.0.0.1:9380", "--http-addr=127.0.0.1:9480",
-		"--advertise-kafka-addr", findValue("pacelog.yaml", `# advertise-kafka-addr: (\S+)`),
+		"--advertise-kafka-addr", findValue("pacelog.yaml", `(?m)^advertise-kafka-addr: (\S+)`),
 	}})
 	n.runContainer(container{command: []string{"pacelog", "cluster", "init", "--server=127.0.0.1:9480"}})
 
