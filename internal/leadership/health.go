@@ -77,6 +77,8 @@ type Health struct {
 	// UnfitShare is MissShare.Recurring while the node is unfit, and otherwise 0; see judgeOutcome. Only the node
 	// itself knows it. Its peers see the election backoff.
 	UnfitShare float64
+	// RecentMissTime is the latest evaluation that found a miss within its last two intervals. It is not sent either.
+	RecentMissTime time.Duration
 }
 
 // IsServing reports whether the node leads groups that take appends.
@@ -185,6 +187,7 @@ type Monitor struct {
 	overloadMissEnd                time.Duration // until when judgeOutcome reads overloadMisses
 	clientLosses                   clientLossMeter
 	outcome                        outcome
+	recentMissTime                 time.Duration
 	fullHeadroomTime               time.Duration // when HeadroomAge reaches its bound
 }
 
@@ -282,5 +285,6 @@ func (m *Monitor) UpdateHealth(now time.Duration, c Conditions) Health {
 		IsQueueing: isQueueing, WasQueueing: m.queueing.countSamples() >= overloadExitCount,
 		Delay: m.delay, Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
 		MissShare: m.outcome.share.Total, UnfitShare: unfitShare, ClientMissBound: m.clientLosses.missBound,
+		RecentMissTime: m.recentMissTime,
 	}
 }

@@ -10,6 +10,9 @@ const (
 	maxMissShare = 0.01
 	// A node serves clearly better than another with under 1/missRatio of its misses.
 	missRatio = 4
+	// A node in its election backoff is not yet stable with over unstableMissRatio times the misses of half of its peers.
+	// A ratio of 1 would keep it there for as long as all hosts are noisy.
+	unstableMissRatio = 2
 )
 
 // MissesMore reports that a peer misses the latency target too often, and more often than this node.
@@ -29,6 +32,7 @@ type PeerOutcome struct {
 type outcome struct {
 	share         MissShare
 	isUnfit       bool
+	isUnstable    bool // implied by isUnfit
 	hasRecentMiss bool
 }
 
@@ -38,12 +42,13 @@ type outcome struct {
 func judgeOutcome(now time.Duration, loop *MissMeter, clientShare float64, peers []PeerOutcome, linksCarryOverload bool) outcome {
 	loopShare := loop.GetShare(now)
 	linkShare, hasRecentLinkMiss := getOwnLinkShare(now, peers)
-	result := outcome{share: loopShare, hasRecentMiss: loop.HasRecentMiss(now)}
+	// The peers must learn of every miss, whatever its cause, or they would take an overloaded node for a better one.
+	result := outcome{share: MissShare{max(loopShare.Total, linkShare.Total, clientShare), loopShare.Recurring}, hasRecentMiss: loop.HasRecentMiss(now)}
 	if !linksCarryOverload {
-		result.share = MissShare{max(loopShare.Total, linkShare.Total, clientShare), max(loopShare.Recurring, linkShare.Recurring, clientShare)}
+		result.share.Recurring = max(loopShare.Recurring, linkShare.Recurring, clientShare)
 		result.hasRecentMiss = result.hasRecentMiss || hasRecentLinkMiss || clientShare > 0
 	}
-	betterCount := 0
+	betterCount, stablerCount := 0, 0
 	for index := range peers {
 		peer := &peers[index]
 		observed := peer.Link.GetShare(now)
@@ -53,11 +58,18 @@ func judgeOutcome(now time.Duration, loop *MissMeter, clientShare float64, peers
 		} else if observed.Recurring > missRatio*max(loopShare.Total, linkShare.Total) {
 			peer.MissShare = max(peer.MissShare, observed.Recurring) // a peer with one busy link cannot attribute its misses
 		}
-		if missRatio*peer.MissShare < result.share.Recurring && !peer.Health.IsFailed && !peer.Health.WasOverloaded {
+		if peer.Health.IsFailed || peer.Health.WasOverloaded {
+			continue
+		}
+		if missRatio*peer.MissShare < result.share.Recurring {
 			betterCount++
+		}
+		if unstableMissRatio*peer.MissShare < result.share.Recurring {
+			stablerCount++
 		}
 	}
 	result.isUnfit = result.share.Recurring > maxMissShare && isAtLeastHalf(betterCount, len(peers))
+	result.isUnstable = result.share.Recurring > maxMissShare && isAtLeastHalf(stablerCount, len(peers))
 	return result
 }
 
@@ -92,11 +104,13 @@ func (m *Monitor) JudgeOutcome(now time.Duration, peers []PeerOutcome) (missShar
 		misses = &m.overloadMisses
 	}
 	m.outcome = judgeOutcome(now, misses, m.clientLosses.attributeLoss(now, peers), peers, now < max(m.overloadMemoryEnd, m.queueingMemoryEnd))
+	if m.outcome.hasRecentMiss {
+		m.recentMissTime = now
+	}
 	switch {
-	case !m.outcome.isUnfit:
-	case !m.IsActive(now):
+	case m.outcome.isUnfit && !m.IsActive(now):
 		m.RecordFailure(now)
-	case m.outcome.hasRecentMiss:
+	case m.outcome.isUnstable && m.outcome.hasRecentMiss:
 		m.Extend(now)
 	}
 	return m.outcome.share.Total, m.outcome.isUnfit

@@ -69,14 +69,14 @@ type Group struct {
 	DistantInStep []ids.Node
 	// FasterLeaders are the voters that are shown to commit much sooner without this node; see LinkProber.
 	FasterLeaders []ids.Node
-	// HasStandingQueue means that every recent commit was slow. A transfer would wait in that queue, so FasterLeaders decides.
+	// HasStandingQueue means that every recent commit was slow. A transfer would wait in that queue, so Fallback decides.
 	HasStandingQueue bool
 	// Preferred are the other voters on which an operator prefers the leader. IsSelfPreferred means that this node is one.
 	Preferred       []ids.Node
 	IsSelfPreferred bool
 	// IsStalled means that entries have waited for StallTimeout without any commit.
 	IsStalled bool
-	// Alternatives are the voters that may do better, once appends have failed for FailureTimeout; see Fallback.
+	// Alternatives are the voters that may have done better for some seconds; see Fallback.
 	Alternatives []ids.Node
 }
 
@@ -128,6 +128,8 @@ type Planner struct {
 	imbalances map[ids.Node]imbalance // the peers that carry too little
 	// settledTime is when the peers' health will reflect the latest transfer.
 	settledTime time.Duration
+	// excessSheddingTime is when this node last balanced, or was unfit with an excess of traffic.
+	excessSheddingTime time.Duration
 }
 
 // assignment is what one round has given to one peer.
@@ -145,8 +147,10 @@ type round struct {
 	keptBytesPerSecond int64
 	// forcedCount is how many more busy groups a forced reason moves in this round.
 	forcedCount int
-	// mustKeepLoad forbids transfers for overload.
-	mustKeepLoad bool
+	// isLoadSuspected means that load may cause this node's misses. mustKeepLoad forbids the transfers that would move it.
+	isLoadSuspected, mustKeepLoad bool
+	// isSheddingExcess limits an unfit node's transfers to those that even the traffic.
+	isSheddingExcess bool
 }
 
 func (r *round) ensurePeer(node ids.Node) *Health {
@@ -211,44 +215,6 @@ func hasHeadroom(_ ids.Node, health *Health) bool {
 	return !health.WasOverloaded && !health.IsInElectionBackoff && health.HeadroomAge >= minHeadroomAge
 }
 
-// missesLess reports whether this node is unfit, and a peer would serve its groups clearly better. An unfit peer is in
-// its election backoff, so unfit nodes do not pass groups among themselves.
-func (r *round) missesLess(node ids.Node, health *Health) bool {
-	// The load may be the cause of an overloaded node's misses, and moves with the groups.
-	if r.Self.WasOverloaded && (r.mustKeepLoad || !hasHeadroom(node, health)) ||
-		r.Self.IsOverloaded && !health.IsMuchFasterThan(r.Self) {
-		return false
-	}
-	return !health.WasOverloaded && !health.IsInElectionBackoff && missRatio*health.MissShare < r.Self.UnfitShare
-}
-
-// isOverloadCommon reports that most of the possible successors have no headroom either. The few others would
-// each receive the groups of several nodes, and be overloaded for at least MinLeaderAge.
-func (r *round) isOverloadCommon() bool {
-	isCounted := map[ids.Node]bool{}
-	busyPeerCount := 0
-	for i := range r.Groups {
-		for _, node := range r.Groups[i].InStep {
-			if isCounted[node] {
-				continue
-			}
-			isCounted[node] = true
-			if health := r.ensurePeer(node); health.WasOverloaded || health.HeadroomAge < minHeadroomAge {
-				busyPeerCount++
-			}
-		}
-	}
-	return 2*busyPeerCount > len(isCounted)
-}
-
-// isConcentrated reports whether group is a busy one, and one of its replicas has under half of this node's
-// traffic. Without such a difference, slow commits are not taken for the result of this node's load.
-func (r *round) isConcentrated(group *Group) bool {
-	return 2*group.BytesPerSecond > r.getWeight(0, 1) && slices.ContainsFunc(group.InStep, func(node ids.Node) bool {
-		return 2*r.GetHealth(node).BytesPerSecond < r.Self.BytesPerSecond
-	})
-}
-
 // hasBudget reports whether a peer may take a further group in this round.
 func (r *round) hasBudget(node ids.Node, health *Health) bool {
 	assigned := r.assigned[node]
@@ -257,6 +223,8 @@ func (r *round) hasBudget(node ids.Node, health *Health) bool {
 }
 
 func acceptAny(ids.Node, *Health) bool { return true }
+
+func acceptNone(ids.Node, *Health) bool { return false }
 
 // ChooseSuccessor returns the best replica to take group, or ids.NoNode.
 func ChooseSuccessor(input PlannerInput, group *Group) ids.Node {
@@ -269,7 +237,8 @@ func (p *Planner) PlanTransfers(input PlannerInput) []Decision {
 	r := &round{PlannerInput: input, peers: map[ids.Node]*Health{}, assigned: map[ids.Node]assignment{}, keptBytesPerSecond: input.Self.BytesPerSecond}
 	slices.SortStableFunc(r.Groups, func(a, b Group) int { return cmp.Compare(b.BytesPerSecond, a.BytesPerSecond) })
 	r.forcedCount = 1 + len(r.Groups)/max(1, int((r.ForcedDeadline-r.Now)/forcedPlanInterval))
-	r.mustKeepLoad = r.isOverloadCommon()
+	r.assessLoad()
+	r.isSheddingExcess = p.updateExcessShedding(r)
 	if r.IsTransferring {
 		p.settledTime = r.Now + PlanInterval
 	}
@@ -284,7 +253,10 @@ func (p *Planner) PlanTransfers(input PlannerInput) []Decision {
 		}
 	}
 	if len(decisions) == 0 && r.MayBalance && !r.IsTransferring && !r.Self.WasOverloaded && !r.Self.WasQueueing {
-		return p.planBalance(r)
+		if decisions = p.planBalance(r); len(decisions) > 0 {
+			p.excessSheddingTime = r.Now
+		}
+		return decisions
 	}
 	if len(decisions) > 0 || !r.IsTransferring {
 		p.imbalances = nil
@@ -294,7 +266,7 @@ func (p *Planner) PlanTransfers(input PlannerInput) []Decision {
 
 func (p *Planner) planGroup(r *round, group *Group) Decision {
 	decision := Decision{Group: group.ID, Target: ids.NoNode}
-	isAcceptable := acceptAny
+	isAcceptable, isEvening := acceptAny, false
 	switch {
 	case group.IsStalled && len(group.FasterLeaders) > 0:
 		// A transfer would have to deliver the tail first.
@@ -307,24 +279,21 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		decision.Reason = ReasonDrain
 	case group.IsRemoved:
 		decision.Reason = ReasonRemoval
-	case r.Self.IsOverloaded:
-		decision.Reason, isAcceptable = ReasonOverload, r.missesLess
-	case len(group.FasterLeaders) > 0:
-		decision.Reason, isAcceptable = ReasonSlowLink, func(node ids.Node, health *Health) bool {
-			// Three probes can pass a link that loses as many packets as this node's, so the miss shares must agree.
-			return hasHeadroom(node, health) && !health.WasQueueing && slices.Contains(group.FasterLeaders, node) &&
-				!MissesMore(health.MissShare, r.Self.MissShare/missRatio)
-		}
-	case r.Self.IsUnfit() && !group.HasStandingQueue:
+	case r.Self.IsUnfit() && (r.Self.IsOverloaded || !group.HasStandingQueue):
 		decision.Reason, isAcceptable = ReasonLatency, r.missesLess
-	case ((r.Self.IsShedding && group.IsThrottled) || r.Self.IsQueueing) && r.isConcentrated(group):
-		// The peer must end with less traffic than this node, so a single flooded group stays where it is.
-		decision.Reason, isAcceptable = ReasonOverload, func(node ids.Node, health *Health) bool {
-			return !r.mustKeepLoad && hasHeadroom(node, health) && !health.WasQueueing &&
-				health.BytesPerSecond+group.BytesPerSecond/2 < r.keptBytesPerSecond-group.BytesPerSecond
+		if r.Self.IsOverloaded {
+			decision.Reason = ReasonOverload
+		}
+		isEvening = r.isSheddingExcess
+	case (r.Self.IsShedding && group.IsThrottled || r.Self.IsQueueing) && r.isConcentrated(group):
+		decision.Reason, isEvening = ReasonOverload, true
+		isAcceptable = func(node ids.Node, health *Health) bool {
+			return r.canTakeLoad(node, health) && r.endsWithLessTraffic(group, health)
 		}
 	case group.HasGap:
 		decision.Reason, isAcceptable = ReasonGap, hasHeadroom
+	case r.Self.IsOverloaded:
+		decision.Reason, isAcceptable = ReasonOverload, acceptNone // the hold tells the operator why the leader stays
 	default:
 		return Decision{}
 	}
@@ -365,15 +334,12 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 			return Decision{} // until a later round
 		}
 	}
-	isUnsettled := decision.Reason == ReasonOverload && !r.Self.IsOverloaded && r.Now < p.settledTime
 	target := r.chooseSuccessor(group, func(node ids.Node, health *Health) bool {
-		return isAcceptable(node, health) && !isUnsettled && (!isPaced || r.hasBudget(node, health))
+		return isAcceptable(node, health) && (!isPaced || r.hasBudget(node, health)) &&
+			(!isEvening || r.Now >= p.settledTime && r.endsWithLessTraffic(group, health))
 	})
 	if target == ids.NoNode {
 		return Decision{} // until a later round
 	}
-	decision = r.assignGroup(group, target, decision.Reason, decision.Detail)
-	// A transfer needs a round trip through the link's queues, which other leaders' entries keep lengthening.
-	decision.MustStepDown = decision.Reason == ReasonSlowLink
-	return decision
+	return r.assignGroup(group, target, decision.Reason, decision.Detail)
 }

@@ -68,15 +68,13 @@ func (m *Monitor) checkDisk() (problem string, canVote bool) {
 	if usages != m.usages {
 		m.diskProgressTime, m.usages = m.Now(), usages
 	}
-	// A write that waits behind this node's own background work is slow, not stalled.
-	writeAge := m.Now() - max(m.WAL.GetWriteStart(), min(m.diskProgressTime, m.WAL.GetWriteStart()+maxQueueingTime))
 	switch {
 	case vfs.IsOutOfSpace(m.WAL.GetWriteError()):
 		return ProblemDiskFull, false
 	case m.WAL.GetWriteError() != nil:
 		return fmt.Sprintf("WAL write failed: %v", m.WAL.GetWriteError()), false
 	case m.WAL.IsWriting() &&
-		writeAge > stallTimeout+m.monitor.GetTimeoutExtension()+time.Duration(m.WAL.GetWritingBytes())*time.Second/
+		m.getWriteStallTime() > stallTimeout+m.monitor.GetTimeoutExtension()+time.Duration(m.WAL.GetWritingBytes())*time.Second/
 			slowDiskBytesPerSecond:
 		return ProblemWriteStalled, false
 	case m.Disk.IsFull():
@@ -91,9 +89,15 @@ func (m *Monitor) checkDisk() (problem string, canVote bool) {
 	return "", true
 }
 
-// IsDiskHung reports that a WAL write has lasted for hangTimeout.
+// getWriteStallTime omits the time for which a WAL write waits behind this node's own background work. Such a write is
+// slow, not stalled.
+func (m *Monitor) getWriteStallTime() time.Duration {
+	return m.Now() - max(m.WAL.GetWriteStart(), min(m.diskProgressTime, m.WAL.GetWriteStart()+maxQueueingTime))
+}
+
+// IsDiskHung reports that a WAL write has stalled for hangTimeout.
 func (m *Monitor) IsDiskHung() bool {
-	return m.WAL.IsWriting() && m.Now()-m.WAL.GetWriteStart() > hangTimeout
+	return m.WAL.IsWriting() && m.getWriteStallTime() > hangTimeout
 }
 
 func (m *Monitor) UpdateHealth(latencyTarget time.Duration) {

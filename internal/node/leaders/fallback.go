@@ -22,8 +22,10 @@ func (s *Supervisor) findAlternatives(g *group.Group, described *leadership.Grou
 	state := &getState(g).fallback
 	hasAppended := g.GetState().NextOffset > state.nextOffset
 	state.nextOffset = g.GetState().NextOffset
-	if !s.Appends.IsFailing(g) {
-		return state.ObserveCandidates(s.Now(), nil)
+	// Appends that are only slow do not justify the load on a busy successor.
+	proven := slices.DeleteFunc(slices.Clone(described.FasterLeaders), func(node ids.Node) bool { return !s.GetHealth(node).CanTakeLoad() })
+	if state.hasSlowLinks = false; !s.Appends.IsFailing(g) {
+		return state.ObserveCandidates(s.Now(), nil, proven)
 	}
 	candidates := slices.Concat(described.FasterLeaders, s.findLeadersBeyondBrokenLinks(g))
 	state.hasSlowLinks = len(candidates) > 0
@@ -37,7 +39,8 @@ func (s *Supervisor) findAlternatives(g *group.Group, described *leadership.Grou
 			candidates = append(candidates, node)
 		}
 	})
-	return state.ObserveCandidates(s.Now(), candidates)
+	candidates = slices.DeleteFunc(candidates, func(node ids.Node) bool { return leadership.FailsToo(s.GetHealth(node), self) })
+	return state.ObserveCandidates(s.Now(), candidates, proven)
 }
 
 // findLeadersBeyondBrokenLinks returns the voters that would commit much sooner with voters that this node does not

@@ -30,7 +30,9 @@ func (s *Supervisor) hasOtherMajority(g *group.Group) bool {
 			return member.Node != s.Config.ID && s.Indirect.IsNodeReachable(member.Node)
 		}
 		peer := s.Peers.GetPeerHealth(member.Node)
-		return g.GetLink(member.Node).CanReach(member) && !peer.IsFailed && peer.IsMuchFasterThan(s.Health.GetHealth())
+		// An overloaded peer has long writes too, at other times.
+		return g.GetLink(member.Node).CanReach(member) && !peer.IsFailed && peer.IsMuchFasterThan(s.Health.GetHealth()) &&
+			(!peer.WasOverloaded || s.Health.IsDiskHung())
 	})
 }
 
@@ -126,9 +128,7 @@ func (s *Supervisor) planTransfers() {
 		case decision.Target != ids.NoNode:
 			_ = s.transferTo(g, decision.Target, cause, input.ForcedReason != "") // the target is a voter and no transfer runs
 			s.lastTransferTime = s.Now()
-			// Only a node that is slower than its peers is quarantined, so a common overload marks none.
-			if decision.Reason == leadership.ReasonOverload && input.Self.IsOverloaded ||
-				decision.Reason == leadership.ReasonFailing {
+			if decision.Reason == leadership.ReasonFailing { // an unfit node is quarantined already
 				s.Health.RecordLeaderFailure()
 			}
 		case input.ForcedReason != "" && decision.Hold == leadership.HoldNoSuccessor && g.CanOthersElect():
