@@ -210,3 +210,4 @@ the two fixtures below that gained a miss share, had no second reader.
 | `TestNewestPartitionsAreThoseThatNoOtherReplaces` | Two cases expected an answer although another partition may have removed a newer record | They expect a refusal. The answer after a growth is kept for a named partitioner |
 | `TestRemovedStoreIsDeletedAfterItsLastUse` | It uses a real scheduler, because a store now has that of its disk | The same assertions |
 | `TestMalformedRequestClosesItsConnectionAndWritesNothing`, `TestNewerAPIVersionsGetsTheSupportedRange`, `TestProducersContinueAtAReusedSequence`, the audit's batch producer | Produce 13 and ApiVersions 5 are served | As strict: the unsupported version is 14, and a hand-built Produce has the topic ID or stays at version 12 |
+| `TestPacketLossOnClientLinksAloneMovesTheGroups` | It was an expected failure with 200 appends from 200 clients, all to one node. It now sends 600 appends/s to all nodes | Ten losses cannot be told from ten bad clients. The loss and the 10 s are the same, and the target must hold afterwards |

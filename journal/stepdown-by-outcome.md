@@ -111,9 +111,25 @@ The model starts without an election backoff. After a rolling restart, the last 
 With 40 ms between three sites and all producers in one, `leader.rack` put all 48 leaders there within 30 s. The median append took 47 ms, against 43 ms
 with the other nodes drained.
 
+## The full workloads
+
+`gray_rack` ended at 60 s, on an otherwise idle 32-vCPU AMD EPYC virtual machine, with ea1ff983. Every record was verified.
+
+| Run | p99 in ms, 5 s windows from 35 s | Steal in them | Before the first stall |
+|---|---|---|---|
+| 1 | 36, 39, 31, 30, 30 | 0 to 1% | 397, 74, 552, 35, 114 ms, at 5 to 20% of steal |
+| 2 | 30, 29, 29, 28, 29 | 0 to 1% | 23 to 55 ms |
+| 3 | 30, 31, 29, 29, 31 | 0 to 1% | 21 to 46 ms |
+
+The stalling node led nothing about 5 s after its first stall each time. Run 1 shows that steal alone gives a p99 of hundreds of milliseconds, before any stall.
+
+On 16 of those cores and with 3,000 producers, the host was saturated before any fault: the p99 was 137 to 919 ms, and the generator up to 500 ms late. The p99 stayed under 1.4 s
+in all three runs, so nothing collapsed. But the stalling node moved its first groups only after about 8, 16 and 19 s, probably because the others missed more than a quarter as often.
+
+**Rolling restart**, six processes in three racks, 120 groups, 1,500 Zipf appends/s, `cluster rolling-restart`, one run. When the command ended, the first rack led everything.
+The second had its half after 21 s. From 73 s on, the busiest node had at most 1.10 times the mean traffic. No append failed.
+
 ## What remains
 
-- **The older detectors remain.** The sample histories also extend timeouts, set the WAL's priority and fill the heartbeats that 0.4.0 reads. `LinkProber`
-  finds a narrow link, which a node without groups does not fill, and a transfer cannot pass its queue.
-- **Loss on client links alone is not measured.** The sockets' retransmission counters would show only the direction toward the client, and nothing on a node without groups.
-- In a mixed cluster, a node of 0.4.0 that stalls keeps its groups, and a new node does not detect its own packet loss if most of its peers are old.
+[stepdown-flapping.md](stepdown-flapping.md) continues with overload, the older detectors and client links.
+In a mixed cluster, a node of 0.4.0 that stalls keeps its groups, and a new node does not detect its own packet loss if most of its peers are old.
