@@ -22,6 +22,7 @@ import (
 var orderIndependentFunctions = strings.Fields(`
 	controller.GetACLs controller.ListNodeGroups controller.checkCapacity controller.getNodeCount controller.getRackLimit
 	grouploads.MeasureStoredBytes memfs.copyEntries metadata.evictOlderHalf
+	leadership.assessLoad leadership.hasExcessTraffic
 	leaders.listMetadataPlacements recovery.areAllGroupsHeld recovery.getHighestTerm recovery.readQuarantinedGeneration routing.GetLiveNodes
 	raft.getMaxRisk replica.hasProducerCount routing.DropDeletedRoutes
 	sim.addReportCounts sim.decommissionNode sim.noteIncarnation sim.recordTopicConfigs
