@@ -88,7 +88,15 @@ func (c *call) handleFetch(request *kmsg.FetchRequest) error {
 	}
 	c.limitFetch(request)
 	catalog, plan := c.server.node.GetCatalog(), c.planFetch(request, nil)
+	deadline := time.Now().Add(plan.read.MaxWait)
 	groups, copiedBytes, err := c.readWithinBudget(&plan.read)
+	for err == nil && c.ctx.Err() == nil && c.fetchSession.extendRead(request, plan, &deadline) {
+		c.responseMemory.Release()
+		plan.release()
+		plan = c.planFetch(request, nil)
+		plan.read.MaxWait = min(plan.read.MaxWait, max(0, time.Until(deadline)))
+		groups, copiedBytes, err = c.readWithinBudget(&plan.read)
+	}
 	if laggingNodes := plan.listLaggingPreferences(groups); len(laggingNodes) > 0 {
 		c.responseMemory.Release()
 		plan = c.planFetch(request, laggingNodes)
@@ -203,6 +211,7 @@ func (c *call) planFetch(request *kmsg.FetchRequest, laggingNodes []ids.Node) *f
 			read.Groups = append(read.Groups, groupRead)
 		}
 	}
+	c.fetchSession.requestWatches(plan)
 	return plan
 }
 

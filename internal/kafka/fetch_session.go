@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -30,11 +31,13 @@ const (
 // sends a full fetch. The zero value is no session.
 type fetchSession struct {
 	id, nextEpoch int32
-	// entries is the order of the reads. A partition that has returned records moves to the end, so that the
+	// entries is the order of the reads, and lacks the watched ones; see fetch_watch.go.
+	// A partition that has returned records moves to the end, so that the
 	// response's size limit starves none.
 	entries    []*sessionEntry
 	entryByKey map[sessionKey]*sessionEntry
-	isFull     bool // the current response must list every partition
+	sessionWatch
+	isFull bool // the current response must list every partition
 	// requested is the reused memory of the current request's partitions, in the order of entries.
 	requested []kmsg.FetchRequestTopicPartition
 }
@@ -51,16 +54,20 @@ type sessionEntry struct {
 	sent       [3]int64
 	isSent     bool
 	hasRecords bool
+	group      ids.Group // while isWatched
+	recordTime time.Time // when a response last had any
+	isWatched  bool
 }
 
 func (c *connection) closeFetchSession() {
 	if c.fetchSession.id != 0 {
+		c.fetchSession.watch.Close()
 		c.fetchSession = fetchSession{}
 		c.sessionMemory.Release()
 	}
 }
 
-// applyFetchSession creates, continues or closes the session. If one remains, it makes request list all its partitions.
+// applyFetchSession creates, continues or closes the session. If one remains, it makes request list all its unwatched partitions.
 // It returns an error code if the client must start again with a full fetch.
 func (c *call) applyFetchSession(request *kmsg.FetchRequest) int16 {
 	s := &c.fetchSession
@@ -71,7 +78,7 @@ func (c *call) applyFetchSession(request *kmsg.FetchRequest) int16 {
 		if request.SessionEpoch != initialSessionEpoch || c.version < minSessionVersion || countFetchPartitions(request) < minSessionPartitionCount {
 			return 0
 		}
-		*s = fetchSession{id: 1 + rand.Int32N(math.MaxInt32), entryByKey: map[sessionKey]*sessionEntry{}}
+		*s = fetchSession{id: 1 + rand.Int32N(math.MaxInt32), entryByKey: map[sessionKey]*sessionEntry{}, sessionWatch: newSessionWatch()}
 	case s.id == 0 || request.SessionID != s.id || c.version < minSessionVersion:
 		c.closeFetchSession()
 		return kerr.FetchSessionIDNotFound.Code
@@ -81,20 +88,26 @@ func (c *call) applyFetchSession(request *kmsg.FetchRequest) int16 {
 	}
 	c.socket.LeaveLoop() // the request's size no longer bounds its work
 	s.isFull, s.nextEpoch = isFull, s.nextEpoch%math.MaxInt32+1
+	s.selectUnwatched(request, c.server.node.GetCatalog())
 	s.updateEntries(request)
 	hasRepeats := isFull && len(s.entries) != countFetchPartitions(request) // a plain fetch reports them
-	if hasRepeats || len(s.entries) > maxSessionPartitionCount || !c.sessionMemory.TryGrow(len(s.entries)*sessionPartitionBytes) {
+	if hasRepeats || len(s.entryByKey) > maxSessionPartitionCount || !c.sessionMemory.TryGrow(len(s.entryByKey)*sessionPartitionBytes) {
 		if c.closeFetchSession(); !isFull {
 			return kerr.FetchSessionIDNotFound.Code
 		}
 		return 0
 	}
+	s.listEntries(request)
+	return 0
+}
+
+// listEntries makes request list the partitions of s.entries.
+func (s *fetchSession) listEntries(request *kmsg.FetchRequest) {
 	s.requested = s.requested[:0]
 	for _, entry := range s.entries {
 		s.requested = append(s.requested, entry.requested)
 	}
 	request.Topics = s.listTopics(s.entries)
-	return 0
 }
 
 func countFetchPartitions(request *kmsg.FetchRequest) (partitionCount int) {
@@ -110,7 +123,7 @@ func (s *fetchSession) updateEntries(request *kmsg.FetchRequest) {
 			delete(s.entryByKey, sessionKey{topic.TopicID, partition})
 		}
 	}
-	if len(s.entryByKey) < len(s.entries) {
+	if len(request.ForgottenTopics) > 0 {
 		s.entries = slices.DeleteFunc(s.entries, func(entry *sessionEntry) bool {
 			return s.entryByKey[sessionKey{entry.topicID, entry.requested.Partition}] == nil
 		})
@@ -123,6 +136,7 @@ func (s *fetchSession) updateEntries(request *kmsg.FetchRequest) {
 				entry = &sessionEntry{topicID: topic.TopicID}
 				s.entryByKey[key], s.entries = entry, append(s.entries, entry)
 			}
+			s.endWatch(entry)
 			entry.requested = requested
 			entry.requested.UnknownTags = kmsg.Tags{} // they would keep the request in memory
 		}
@@ -148,6 +162,7 @@ func (s *fetchSession) omitUnchanged(request *kmsg.FetchRequest, partitions []fe
 		return partitions
 	}
 	var listed, withRecords []*sessionEntry
+	now := time.Now()
 	s.requested = s.requested[:0]
 	for index, entry := range s.entries {
 		partition, isUnchanged := partitions[index], false
@@ -158,11 +173,14 @@ func (s *fetchSession) omitUnchanged(request *kmsg.FetchRequest, partitions []fe
 			entry.hasRecords = len(read.Chunks) > 0 || read.NextOffset > read.Offset
 			isUnchanged = entry.isSent && entry.sent == position && !entry.hasRecords
 			entry.sent, entry.isSent = position, index > 0 // a notice may replace the first one's position
+			if read.IsWatched && index > 0 {
+				s.startWatch(entry, read.Group)
+			}
 		} else {
 			entry.isSent = false
 		}
 		if entry.hasRecords {
-			withRecords = append(withRecords, entry)
+			withRecords, entry.recordTime = append(withRecords, entry), now
 		}
 		if s.isFull || !isUnchanged || index == 0 {
 			partitions[len(listed)] = partition
@@ -170,6 +188,6 @@ func (s *fetchSession) omitUnchanged(request *kmsg.FetchRequest, partitions []fe
 		}
 	}
 	request.Topics = s.listTopics(listed)
-	s.entries = append(slices.DeleteFunc(s.entries, func(entry *sessionEntry) bool { return entry.hasRecords }), withRecords...)
+	s.entries = append(slices.DeleteFunc(s.entries, func(entry *sessionEntry) bool { return entry.hasRecords || entry.isWatched }), withRecords...)
 	return partitions[:len(listed)]
 }

@@ -38,6 +38,7 @@ type (
 	GroupRead         = reads.GroupRead
 	ReadMemory        = reads.ReadMemory
 	ReadRequest       = reads.Request
+	ReadWatch         = reads.Watch
 	Lookup            = reads.Lookup
 	LookupResult      = reads.LookupResult
 	TopicConfirmation = metadata.TopicConfirmation

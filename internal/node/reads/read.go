@@ -57,6 +57,9 @@ func (s *Service) StartRead(request *Request, isInternal bool) {
 		startTime: s.Now(), deadline: s.Now() + request.MaxWait,
 	}
 	read.openCount = len(request.Groups) + 1
+	if request.Watch != nil {
+		request.Watch.read = read
+	}
 	for i := range request.Groups {
 		part := &request.Groups[i]
 		confirm := func(g *group.Group, err error) {
@@ -87,21 +90,29 @@ func (r *pendingRead) finishConfirmation() {
 
 func (r *pendingRead) collectOrWait() {
 	s := r.service
-	if r.checkParts() || s.Now() >= r.deadline {
+	if r.isReady() {
 		r.collect()
 		return
 	}
-	r.isWaiting = true
 	s.waiting = append(s.waiting, r)
 	for _, part := range r.parts {
+		// No periodic work visits an idle replica.
+		if readers := getState(part.group).readers; len(readers) > 0 && (len(readers) == cap(readers) || !readers[len(readers)-1].isWaiting) {
+			s.DropFinishedReads(part.group)
+		}
 		if len(getState(part.group).readers) == 0 {
 			getState(part.group).settledBytes = part.group.GetAppliedBytes()
 		}
 		getState(part.group).readers = append(getState(part.group).readers, r)
 	}
+	r.isWaiting = true
 	if wait := r.deadline - s.Now(); wait < 4*process.TickInterval {
 		s.Loop.After(wait, r.wake)
 	}
+}
+
+func (r *pendingRead) isReady() bool {
+	return r.checkParts() || r.service.Now() >= r.deadline || r.request.Watch.hasChanges()
 }
 
 // checkParts sets each part's position and error, and reports whether the read has enough to return.
@@ -206,6 +217,7 @@ func (s *Service) isInMemory(g *group.Group, offset int64) (isFound bool) {
 
 // WakeReaders has the waiting reads look again. Those that wait for more bytes than have arrived are skipped.
 func (s *Service) WakeReaders(g *group.Group) {
+	notifyWatches(g)
 	state := getState(g)
 	addedBytes := g.GetAppliedBytes() - state.settledBytes
 	state.settledBytes += addedBytes
@@ -230,7 +242,7 @@ func (s *Service) ServeWokenReads() {
 	for i := 0; i < len(s.woken); i++ {
 		read := s.woken[i]
 		read.isWoken = false
-		if read.checkParts() || s.Now() >= read.deadline {
+		if read.isReady() {
 			read.isWaiting = false
 			read.collect()
 		}
@@ -311,6 +323,7 @@ func (r *pendingRead) finishPart() {
 	r.hasEmptyRange = false
 	switch {
 	case !hasEmptyRange:
+		r.registerWatch()
 		r.request, r.parts = nil, nil
 		request.IsMemoryRefused = r.isMemoryRefused && countRecordBytes(request.Groups) == 0
 		request.Done()
@@ -325,6 +338,7 @@ func (r *pendingRead) finishPart() {
 func (s *Service) HasWokenReads() bool { return len(s.woken) > 0 }
 
 func (s *Service) DropFinishedReads(g *group.Group) {
+	dropClosedWatches(g)
 	state := getState(g)
 	state.readers = slices.DeleteFunc(state.readers, func(read *pendingRead) bool { return !read.isWaiting })
 }

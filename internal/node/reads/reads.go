@@ -36,6 +36,7 @@ func (s *Service) Init(context *process.Context, dependencies Dependencies) {
 type groupState struct {
 	readers      []*pendingRead
 	settledBytes int64
+	watches      []*Watch
 
 	// The front ends bound timestampSearches, which wait for one of maxRunningTimestampCount to end.
 	timestampSearches     []func()

@@ -16,9 +16,12 @@ type GroupRead struct {
 	Offset   int64
 	MaxBytes int
 	Term     int64 // the client's leader epoch, or NoTerm
+	// ShouldWatch registers Request.Watch with the group if the read finds nothing, which sets IsWatched.
+	ShouldWatch bool
 
-	Err      error
-	Position group.Position
+	Err       error
+	IsWatched bool
+	Position  group.Position
 	// Chunks are shared and immutable; each holds one or more whole batches. The first batch may begin
 	// below Offset. NextOffset can pass Offset with no chunk, where compaction removed everything.
 	Chunks     [][]byte
@@ -55,6 +58,8 @@ type Request struct {
 	// The node sets IsMemoryRefused if the whole read has none for that reason.
 	Memory          ReadMemory
 	IsMemoryRefused bool
+	// Watch, if set, ends the wait as MaxWait does while it has changes.
+	Watch *Watch
 	// Done is called exactly once, on the loop. It must not block.
 	Done func()
 

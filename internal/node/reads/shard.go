@@ -8,5 +8,5 @@ import (
 
 // HasWaitingReader reports whether WakeReaders could wake a read. The replica's shard may call it.
 func (s *Service) HasWaitingReader(g *group.Group) bool {
-	return slices.ContainsFunc(getState(g).readers, func(read *pendingRead) bool { return read.isWaiting })
+	return len(getState(g).watches) > 0 || slices.ContainsFunc(getState(g).readers, func(read *pendingRead) bool { return read.isWaiting })
 }
