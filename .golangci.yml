@@ -121,6 +121,7 @@ linters:
         node-requests:
           files: ["**/internal/node/{attachment,nodeerr,stats,process,datadir,walwriter,diskcosts,diskspace,peers,rpc,rounds,batching,group,routing,indirect,rollback,stores,flush,deferral,compactor,scrub,backfill,producers,health,access,admission,appends,reads,retention,leaders,grouploads}/**", "!$test"]
           deny:
+            - {pkg: pacelog/internal/node/activity, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/metadata, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/replicas, desc: is in a higher layer}
             - {pkg: pacelog/internal/node/status, desc: is in a higher layer}

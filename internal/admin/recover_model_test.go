@@ -30,6 +30,7 @@ func (*walHost) GetLink(ids.Node) *raft.Link                { return &raft.Link{
 func (*walHost) GetElectionPriority() raft.ElectionPriority { return raft.NormalPriority }
 func (*walHost) CanFillDisk() bool                          { return true }
 func (*walHost) GetEpoch() uint64                           { return 1 }
+func (*walHost) GetQuiescenceKey() uint64                   { return 0 }
 func (*walHost) AdvanceEpoch()                              {}
 func (*walHost) Send(ids.Node, *raft.Message)               {}
 func (*walHost) EndRecord(bool) uint64                      { return 1 }

@@ -43,6 +43,7 @@ func (*modelGroup) GetLink(ids.Node) *raft.Link                { return &raft.Li
 func (*modelGroup) GetElectionPriority() raft.ElectionPriority { return raft.NormalPriority }
 func (*modelGroup) CanFillDisk() bool                          { return false }
 func (*modelGroup) GetEpoch() uint64                           { return 1 }
+func (*modelGroup) GetQuiescenceKey() uint64                   { return 0 }
 func (*modelGroup) AdvanceEpoch()                              {}
 func (*modelGroup) Send(ids.Node, *raft.Message)               {}
 func (*modelGroup) BeginRecord() *wire.Writer                  { return &wire.Writer{} }

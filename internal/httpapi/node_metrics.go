@@ -120,6 +120,7 @@ func (s metricSink) addReplicas(report *node.Report) {
 		uncompactedBytes += replica.UncompactedBytes
 	}
 	s.addGauge("replicas", "Replicas on this node.", float64(report.ReplicaCount))
+	s.addGauge("replicas_active", "Replicas on this node that periodic work visits; the others are idle.", float64(report.ActiveCount))
 	s.addGauge("replicas_in_step", "Replicas on this node that are in step.", float64(report.InStepCount))
 	s.addGauge("replicas_in_quorum", "Replicas on this node that count for quorum, with or without a gap.", float64(report.QuorumCount))
 	s.addGauge("replicas_leaderless", "Replicas on this node that know no leader.", float64(leaderlessCount))

@@ -3,6 +3,7 @@ package node
 import (
 	"pacelog/internal/catchup"
 	"pacelog/internal/node/access"
+	"pacelog/internal/node/activity"
 	"pacelog/internal/node/admission"
 	"pacelog/internal/node/appends"
 	"pacelog/internal/node/backfill"
@@ -76,6 +77,7 @@ type components struct {
 	leaders   leaders.Supervisor
 	metadata  metadata.Service
 	replicas  replicas.Driver
+	activity  activity.Scheduler
 	status    status.Reporter
 	recovery  recovery.Service
 	reuse     reuse.Service
@@ -139,7 +141,7 @@ func (n *Node) connectComponents(config Config, environment Environment, disks *
 		Calls: &n.calls, Groups: &n.groups,
 	})
 	n.flusher.Init(n.process, flush.Dependencies{
-		WAL: &n.wal, Disk: &n.disk, Stores: &n.stores, Health: &n.health,
+		WAL: &n.wal, Disk: &n.disk, Groups: &n.groups, Stores: &n.stores, Health: &n.health,
 	})
 	n.deferral.Init(n.process, deferral.Dependencies{
 		CatchUp: n.catchUp,
@@ -209,6 +211,12 @@ func (n *Node) connectComponents(config Config, environment Environment, disks *
 		Rollback: &n.rollback, Stores: &n.stores, Flusher: &n.flusher, Compactor: &n.compactor, Health: &n.health,
 		Access: &n.access, Admission: &n.admission, Appends: &n.appends, Reads: &n.reads, Retention: &n.retention,
 		Leaders: &n.leaders, Metadata: &n.metadata, Recovery: &n.recovery,
+	})
+	n.activity.Init(n.process, activity.Dependencies{
+		Directory: &n.directory, Disk: &n.disk, Peers: &n.peers, Groups: &n.groups, Flusher: &n.flusher, Metadata: &n.metadata,
+		Replicas: &n.replicas, Components: []activity.Component{
+			&n.stores, &n.flusher, &n.appends, &n.deferral, &n.producers, &n.compactor, &n.retention, &n.routes, &n.leaders,
+		},
 	})
 	n.status.Init(n.process, status.Dependencies{
 		CatchUp: n.catchUp, Network: environment.Network, Scheduler: n.scheduler, Directory: &n.directory,

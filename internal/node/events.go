@@ -36,6 +36,10 @@ func (n events) HandlePeerMessage(p *peers.Peer, lane transport.Lane, kind byte,
 		n.rounds.HandleRound(p, r)
 	case peers.MessageRoundReply:
 		n.rounds.HandleRoundReply(p, r)
+	case peers.MessageQuiescenceDigest:
+		n.activity.HandleDigest(p, r)
+	case peers.MessageQuiescenceReply:
+		n.activity.HandleDigestReply(p, r)
 	case peers.MessageCatchUp:
 		n.catchUp.HandleMessage(p.ID, r.Buffer)
 		r.Buffer = nil
@@ -64,7 +68,7 @@ func (n events) HandleLivenessChange(p *peers.Peer) {
 		n.calls.FailCalls(func(target ids.Node) bool { return target == p.ID })
 	}
 	if p.SharesGroup {
-		n.replicas.PostGroupTick() // elections and probes start now, not at the next tick
+		n.replicas.PostGroupTick(n.activity.ActivateReplicas) // elections and probes start now, not at the next tick
 	}
 }
 

@@ -18,6 +18,7 @@ func (n *Node) CheckInvariants() error {
 			return fmt.Errorf("peer %d: %w", p.ID, err)
 		}
 	}
+	defer n.process.ClearCachedTime()
 	groups := n.groups.ListGroups()
 	closingCount := n.stores.CountClosingStores(groups)
 	return errors.Join(
@@ -29,6 +30,7 @@ func (n *Node) CheckInvariants() error {
 		n.flusher.CheckInvariants(groups, closingCount),
 		n.compactor.CheckInvariants(groups, closingCount),
 		n.deferral.CheckInvariants(),
+		n.activity.CheckInvariants(),
 		n.catchUp.CheckInvariants(),
 		n.admission.CheckInvariants(groups),
 		n.appends.CheckInvariants(groups),

@@ -22,9 +22,10 @@ func (n *Node) tick() {
 	n.metadata.ExtendTickExpiry()
 	n.reads.TickReads()
 	n.transactions.TickTransactions()
-	if !n.process.IsVisitDue() {
+	if !n.process.IsVisitDue(len(n.groups.ListActiveGroups())) {
 		return
 	}
+	n.activity.ActivateReplicas()
 	n.groups.TickSharedGroups()
 
 	// 2. What the replicas may do: the WAL's room, and the verification of the data directory.
@@ -34,6 +35,8 @@ func (n *Node) tick() {
 	// 3. Consensus and the flush. Replicas that wait for a sync slot get the free ones before others ask.
 	n.flusher.StartSyncs()
 	n.replicas.TickGroups(isRecovering)
+	n.activity.SendDigests()
+	n.access.TickConfirmations()
 
 	// 4. The roles from stage 3 are announced and checked.
 	n.routes.TickAnnouncements()
@@ -71,10 +74,11 @@ func (n *Node) tick() {
 	n.scrubber.TickScrubber()
 	n.reuse.StartTasks()
 	n.recovery.TickQuarantine()
-	n.process.RunScan(&n.producerScan, len(n.groups.ListGroups()), isRecovering, n.producers.TickProducers)
+	n.process.RunScan(&n.producerScan, len(n.groups.ListActiveGroups()), isRecovering, n.producers.TickProducers)
 	n.peers.RefreshClusterTime()
 	n.backfill.TickBackfill()
 
+	n.activity.DeactivateReplicas()
 	n.process.TickLog(n.health.GetHealth())
 	n.process.EndVisit()
 }

@@ -83,6 +83,8 @@ func TestGapFromWALDamageIsFilledByAnotherSurvivor(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t)
 	source, donor := s.third, s.second
+	source.loop.Post(source.getGroup().SaveBase) // or a periodic base could repeat the damaged entry
+	s.runFor(10 * time.Millisecond)
 	s.appendKeys("early", "damaged")
 	s.runFor(time.Second)
 	s.cutPower(donor)

@@ -30,6 +30,7 @@ type bypassState struct {
 // SetWALBypass starts or ends the bypass. Status.IsComplete must be false from before the start until the
 // skipped records are durable elsewhere, so that no acknowledgement is taken for a copy of them.
 func (g *Group) SetWALBypass(isEnabled bool) {
+	g.host.MarkDirty()
 	if g.bypass.isEnabled = isEnabled; !isEnabled {
 		g.SaveHeldEntries()
 	}

@@ -64,7 +64,7 @@ func TestFollowerRejoinsAfterLosingSkippedEntries(t *testing.T) {
 		require.Equal(t, leader.commit, progress.matchIndex)
 		n.restart()
 		require.Less(t, n.GetLastIndex(), progress.matchIndex)
-		c.runFor(2 * heartbeatInterval)
+		c.runFor(2 * HeartbeatInterval)
 		require.Equal(t, "ab", string(n.state))
 		require.Equal(t, leader.commit, n.savedIndex)
 	}

@@ -9,7 +9,7 @@ func (g *Group) getHeldIndex(f *follower) uint64 {
 	switch {
 	case f.isSelf && g.status.IsComplete:
 		return g.leader.durableIndex
-	case f.isAlive() && f.status.IsComplete:
+	case f.isAlive() && f.status.IsComplete && f.session == f.link.Session:
 		return f.heldIndex
 	}
 	return 0

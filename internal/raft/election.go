@@ -153,6 +153,7 @@ func (g *Group) SetPreviousTerm(term uint64) { g.election.previousTerm = term }
 
 func (g *Group) startElection(isTransfer bool) {
 	e := &g.election
+	g.leaveAsFollower()
 	g.SaveHeldEntries()
 	g.term = cmp.Or(g.term, e.previousTerm) + 1
 	g.host.AdvanceEpoch()

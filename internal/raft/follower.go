@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/quiescence"
 )
 
 // maxInStepLag is how far behind the commit index a replica may be, in time, while it is in step.
@@ -17,19 +18,20 @@ type lagTracker struct {
 	target       uint64
 	targetTime   time.Duration
 	caughtUpTime time.Duration // the index has reached what the target was at this time
+	isPinned     bool          // the index equals the target, and neither moves; see tryQuiesce
 }
 
 func (l *lagTracker) update(now time.Duration, index, target uint64) {
 	switch {
 	case index >= target:
-		*l = lagTracker{target, now, now}
+		*l = lagTracker{target: target, targetTime: now, caughtUpTime: now}
 	case index >= l.target:
-		*l = lagTracker{target, now, l.targetTime}
+		*l = lagTracker{target: target, targetTime: now, caughtUpTime: l.targetTime}
 	}
 }
 
 func (l *lagTracker) isWithin(now, limit time.Duration) bool {
-	return l.caughtUpTime > 0 && now-l.caughtUpTime <= limit
+	return l.isPinned || l.caughtUpTime > 0 && now-l.caughtUpTime <= limit
 }
 
 type followerState struct {
@@ -47,18 +49,19 @@ type followerState struct {
 	verifiedIndex     uint64 // the log matches the leader's through here
 	acknowledgedIndex uint64 // verified and durable
 	lag               lagTracker
+	quiescent         quiescence.Member // of leaderLink.FollowedGroups
 }
 
 func (g *Group) hasLiveLeader() bool {
 	f := &g.follower
 	return f.leaderID != 0 && !f.hasResigned && f.leaderLink.IsAlive && f.leaderLink.Session == f.leaderSession &&
-		g.host.Now()-f.lastContact < f.leaderLink.getGroupTimeout()
+		g.host.Now()-f.getLastContact() < f.leaderLink.getGroupTimeout()
 }
 
 // isHeartbeatOverdue reports that the leader's node is alive but may have a successor that this replica cannot hear.
 func (g *Group) isHeartbeatOverdue() bool {
 	f := &g.follower
-	return g.hasLiveLeader() && g.host.Now()-f.lastContact > heartbeatInterval*3/2+f.leaderLink.TimeoutExtension
+	return g.hasLiveLeader() && g.host.Now()-f.getLastContact() > f.leaderLink.GetHeartbeatTimeout()
 }
 
 // reachesQuorumWithLeader counts the leader as reachable whatever its link says, because it may be stopping.
@@ -76,19 +79,25 @@ func (g *Group) HasHadLeader() bool { return g.hasHadLeader }
 
 // IsInQuorum reports whether the replica leads, or is a voter that acknowledges a leader's tail.
 func (g *Group) IsInQuorum() bool {
-	return g.role == Leader || g.IsVoter() && g.hasLiveLeader() && g.follower.lag.isWithin(g.host.Now(), maxInStepLag)
+	return g.role == Leader || g.IsVoter() && g.hasLiveLeader() && g.isFollowerCaughtUp()
+}
+
+func (g *Group) isFollowerCaughtUp() bool {
+	lag := g.follower.getLag(g.host.Now())
+	return lag.isWithin(g.host.Now(), maxInStepLag)
 }
 
 // IsInStep reports whether the replica has no gap and is durable to within a second of the commit index.
 func (g *Group) IsInStep() bool {
 	isDelayed := g.follower.leaderLink != nil && g.follower.leaderLink.IsDelayed || g.isHeartbeatOverdue()
-	return g.status.IsComplete && (g.role == Leader || !isDelayed && g.follower.lag.isWithin(g.host.Now(), maxInStepLag))
+	return g.status.IsComplete && (g.role == Leader || !isDelayed && g.isFollowerCaughtUp())
 }
 
 func (g *Group) becomeFollower(cause Cause) {
 	if g.role == Leader {
 		g.stopLeading()
 	}
+	g.leaveAsFollower()
 	g.role = Follower
 	g.follower = followerState{leaderNode: g.follower.leaderNode, lag: lagTracker{caughtUpTime: g.follower.lag.caughtUpTime}}
 	g.scheduleElection(cause, voteWindow)
@@ -100,6 +109,9 @@ func (g *Group) tickFollower(now time.Duration) {
 		if g.isHeartbeatOverdue() {
 			f.leaderLink.RequestDelayProbe() // Link.QueueDelay needs an outstanding request
 		}
+		if f.quiescent.IsJoined() {
+			return // see getLag
+		}
 		f.isCommitStale = f.isCommitStale || f.leaderLink.IsDelayed
 		// Until a leader commits in its own term, its commit index may lack acknowledged entries.
 		if f.acknowledgedIndex > 0 && g.GetTermAt(g.commit) == g.GetTerm() && !g.isHeartbeatOverdue() && !f.isCommitStale {
@@ -107,6 +119,7 @@ func (g *Group) tickFollower(now time.Duration) {
 		}
 		return
 	}
+	g.leaveAsFollower()
 	if f.leaderID != 0 && !g.election.isScheduled() {
 		g.scheduleElection(Cause{Reason: ReasonLeaderLost}, 0)
 	}
@@ -116,6 +129,7 @@ func (g *Group) tickFollower(now time.Duration) {
 
 func (g *Group) handleLeaderMessage(from ids.Node, message *Message) {
 	f := &g.follower
+	g.leaveAsFollower()
 	if f.leaderID != message.From {
 		f.leaderID, f.leaderNode, f.leaderLink = message.From, from, g.host.GetLink(from)
 		g.hasHadLeader = true
@@ -136,10 +150,13 @@ func (g *Group) handleLeaderMessage(from ids.Node, message *Message) {
 		g.handleAppend(message)
 	case MessageCheckpoint:
 		g.handleCheckpoint(message.Checkpoint)
-	case MessageHeartbeat:
+	case MessageHeartbeat, MessageQuiesce:
 		// The leader's match index may come from another process with this replica's identity.
 		if index := min(message.Commit, message.Index, g.GetLastIndex()); index <= f.verifiedIndex || g.GetTermAt(index) == message.Term {
 			g.commitThrough(index)
+		}
+		if message.Kind == MessageQuiesce {
+			g.joinAsFollower(message)
 		}
 		// This confirms only that no higher term is known, so it need not wait for the disk.
 		g.send(from, Message{Kind: MessageHeartbeatReply, To: message.From, Round: message.Round, Epoch: g.host.GetEpoch(), Status: g.status})

@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/delta"
 	"pacelog/internal/ids"
 	"pacelog/internal/load"
+	"pacelog/internal/quiescence"
 	"pacelog/internal/wire"
 )
 
@@ -27,16 +28,16 @@ const (
 )
 
 const (
-	// heartbeatInterval is per group. Failures of nodes are detected much sooner, through Link.
-	heartbeatInterval = time.Second
+	// HeartbeatInterval is per group, or per set of quiescent ones. Failures of nodes are detected much sooner, through Link.
+	HeartbeatInterval = time.Second
 	// groupTimeout covers a node that is alive while its replica of this group does not answer.
 	groupTimeout = 5 * time.Second
 	// maxDeferredMessages bounds the replies that wait for a stalled disk. Later ones are dropped.
 	maxDeferredMessages = 64
 )
 
-// Link is the state of one peer node, shared by all groups. Replicas change LinkUsage, RequestRound sets
-// NeedsRound, and the host sets the rest.
+// Link is the state of one peer node, shared by all groups. Replicas change LinkUsage and the members of the sets,
+// RequestRound sets NeedsRound, and the host sets the rest.
 type Link struct {
 	IsAlive     bool
 	Incarnation ids.Incarnation
@@ -51,6 +52,8 @@ type Link struct {
 	// IsDelayed means that a round trip in the queue of the entries exceeds MaxInStepLag, so the commit index that
 	// arrives with them is too old. Whoever depends on it calls RequestDelayProbe.
 	IsDelayed bool
+	// DelayEndTime is when IsDelayed last became false.
+	DelayEndTime time.Duration
 	// IsUnfit means that the node misses the latency target too often to serve readers. The local node's Link has it too.
 	IsUnfit bool
 	// IsFull means that the peer drops records and checkpoints, because its WAL has no room.
@@ -63,6 +66,8 @@ type Link struct {
 	WriteDelay time.Duration
 	// IsFailed means that the peer is stopping, or that its disk has failed or, with IsDiskFull, is full.
 	IsFailed, IsDiskFull bool
+	// LedGroups and FollowedGroups are the quiescent groups that this node and the peer lead. See quiescence.go.
+	LedGroups, FollowedGroups quiescence.Set
 
 	load.LinkUsage
 }
@@ -100,6 +105,8 @@ type Host interface {
 	// or the node restarts. AdvanceEpoch reports the first of these.
 	GetEpoch() uint64
 	AdvanceEpoch()
+	// GetQuiescenceKey returns the same value on all replicas of one group only, or 0 if the group needs its own heartbeats.
+	GetQuiescenceKey() uint64
 	// Send encodes message before it returns. Delivery may fail.
 	Send(to ids.Node, message *Message)
 	// BeginRecord and EndRecord enclose one WAL record. EndRecord returns the sequence that
@@ -271,9 +278,11 @@ func (g *Group) GetLeader() ids.Node {
 
 // SetStatus records the state of the stored records, and tells the leader when a gap opens or closes.
 func (g *Group) SetStatus(status Status) {
-	isChanged := status.IsComplete != g.status.IsComplete
-	g.status = status
-	if isChanged {
+	previous := g.status
+	if g.status = status; status != previous {
+		g.reportStatus()
+	}
+	if status.IsComplete != previous.IsComplete {
 		g.acknowledgeSaved()
 	}
 }
@@ -320,8 +329,8 @@ func (g *Group) Step(from ids.Node, message *Message) {
 	}
 }
 
-// Tick advances the timers. It is called every few tens of milliseconds and when a link changes.
-// Committed entries beyond maxTailBytes are dropped from memory.
+// Tick advances the timers. It is called every few tens of milliseconds and when a link changes, except before
+// GetTickDeadline. Committed entries beyond maxTailBytes are dropped from memory.
 func (g *Group) Tick(maxTailBytes int) {
 	now := g.host.Now()
 	neededIndex := g.commit

@@ -67,6 +67,7 @@ func (n *testNode) GetJitter(limit time.Duration) time.Duration {
 func (n *testNode) CanFillDisk() bool                     { return true }
 func (n *testNode) GetElectionPriority() ElectionPriority { return NormalPriority }
 func (n *testNode) GetEpoch() uint64                      { return n.epoch }
+func (n *testNode) GetQuiescenceKey() uint64              { return 0 }
 func (n *testNode) AdvanceEpoch()                         { n.epoch++ }
 func (n *testNode) MarkDirty()                            {}
 func (n *testNode) EncodeState() []byte                   { return slices.Clone(n.state) }

@@ -42,6 +42,7 @@ type leaderState struct {
 
 	round         uint64 // the latest that has started and that a read of this group waits for
 	lastHeartbeat time.Duration
+	isQuiescent   bool
 }
 
 func (l *leaderState) findFollower(id ReplicaID) *follower {
@@ -76,6 +77,7 @@ func (g *Group) becomeLeader() {
 }
 
 func (g *Group) stopLeading() {
+	g.EndQuiescence()
 	g.SaveHeldEntries()
 	if g.savedIndex < g.GetLastIndex() {
 		g.saveEntries(false)
@@ -126,6 +128,9 @@ func (g *Group) GetLeaderAge() time.Duration { return g.host.Now() - g.leader.st
 
 // Propose appends entry in the current term and returns its index. It requires CanPropose.
 func (g *Group) Propose(entry Entry) uint64 {
+	if g.leader.isQuiescent {
+		g.leaveAsLeader()
+	}
 	entry.Index, entry.Term = g.GetLastIndex()+1, g.term
 	g.appendEntry(entry)
 	g.host.MarkDirty()
@@ -174,6 +179,10 @@ func (g *Group) advanceCommit() {
 // tickLeader returns the highest index that no follower needs from the tail.
 func (g *Group) tickLeader(now time.Duration) uint64 {
 	l := g.leader
+	if g.isQuiescent() {
+		return g.commit
+	}
+	g.EndQuiescence()
 	if g.membership.getQuorumValue(func(i int) uint64 {
 		if f := l.followers[i]; f.isSelf || f.isAlive() && now-f.lastHeard < f.link.getGroupTimeout() {
 			return 1
@@ -193,8 +202,11 @@ func (g *Group) tickLeader(now time.Duration) uint64 {
 		}
 		l.transfer = transferState{}
 	}
+	if g.tryQuiesce(now) {
+		return g.commit
+	}
 	// Heartbeats of all groups fall on the same tick, so they share frames.
-	isHeartbeatDue := now/heartbeatInterval != l.lastHeartbeat/heartbeatInterval
+	isHeartbeatDue := now/HeartbeatInterval != l.lastHeartbeat/HeartbeatInterval
 	l.lastHeartbeat = now
 	neededIndex := g.commit
 	for _, f := range l.followers {
@@ -231,6 +243,7 @@ func (g *Group) Transfer(target ReplicaID, cause Cause, isForced bool) error {
 	if f == nil || f.isSelf || !f.member.IsVoter || l.transfer.isActive() {
 		return ErrBadTransferTarget
 	}
+	g.EndQuiescence()
 	l.transfer = transferState{target: target, cause: cause, deadline: g.host.Now() + transferTimeout, isForced: isForced}
 	if !isForced {
 		l.transfer.deadline += min(f.link.QueueDelay, 2*transferTimeout) // the target must acknowledge the last entry

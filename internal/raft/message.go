@@ -21,13 +21,14 @@ const (
 	MessagePreVoteReply
 	MessageVote
 	MessageVoteReply
+	MessageQuiesce // a heartbeat that no others follow, from cluster version 5 on; see quiescence.go
 )
 
-func (k MessageKind) isFromLeader() bool { return k <= MessageResign }
+func (k MessageKind) isFromLeader() bool { return k <= MessageResign || k == MessageQuiesce }
 
 // IsElection reports whether the kind must not queue behind replicated data.
 func (k MessageKind) IsElection() bool {
-	return k == MessageTimeoutNow || k == MessageResign || k >= MessagePreVote
+	return k == MessageTimeoutNow || k == MessageResign || k >= MessagePreVote && k <= MessageVoteReply
 }
 
 // Message is one message between two replicas of a group.
@@ -72,7 +73,7 @@ func (m *Message) Encode(w *wire.Writer) {
 		encodeEntries(w, m.Entries, m.knownDictionary)
 	case MessageCheckpoint:
 		m.Checkpoint.encode(w)
-	case MessageHeartbeat:
+	case MessageHeartbeat, MessageQuiesce:
 		w.PutUint(m.Round)
 	case MessageTimeoutNow, MessageResign:
 		w.PutString(m.Cause.Reason)
@@ -108,7 +109,7 @@ func (m *Message) Decode(r *wire.Reader) {
 		m.Entries = decodeEntries(r, m.Index, m.Entries)
 	case MessageCheckpoint:
 		m.Checkpoint = decodeCheckpoint(r)
-	case MessageHeartbeat:
+	case MessageHeartbeat, MessageQuiesce:
 		m.Round = r.GetUint()
 	case MessageTimeoutNow, MessageResign:
 		m.Cause = Cause{Reason: r.GetString(), Detail: r.GetString()}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pacelog/internal/delta"
+	"pacelog/internal/quiescence"
 )
 
 const (
@@ -51,6 +52,7 @@ type follower struct {
 	sentRound uint64
 	epoch     uint64 // of its node, when it last answered a heartbeat in this term
 	lag       lagTracker
+	quiescent quiescence.Member // of link.LedGroups
 
 	lastSend     time.Duration
 	lastHeard    time.Duration
@@ -136,7 +138,11 @@ func (g *Group) tickReplication(f *follower, now time.Duration, isHeartbeatDue b
 func (g *Group) sendHeartbeat(f *follower) {
 	if f.isAlive() {
 		f.sentCommit, f.sentRound = max(f.sentCommit, min(g.commit, f.matchIndex)), g.leader.round
-		g.send(f.member.Node, Message{Kind: MessageHeartbeat, To: f.member.ID, Index: f.matchIndex, Commit: g.commit, Round: g.leader.round})
+		kind := MessageHeartbeat
+		if f.quiescent.IsJoined() {
+			kind = MessageQuiesce
+		}
+		g.send(f.member.Node, Message{Kind: kind, To: f.member.ID, Index: f.matchIndex, Commit: g.commit, Round: g.leader.round})
 	}
 }
 
@@ -250,6 +256,7 @@ func (g *Group) handleFollowerReply(message *Message) {
 			g.handleAcknowledgement(f, message)
 		}
 	}
+	g.updateQuiescentFollower(f, message)
 }
 
 func (g *Group) handleRejection(f *follower, message *Message) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/quiescence"
 	"pacelog/internal/raft"
 	"pacelog/internal/wire"
 )
@@ -119,6 +120,22 @@ func (r *Replica) RequestRound() { r.consensus.RequestRound() }
 
 func (r *Replica) ConfirmRound(startedRound uint64) uint64 {
 	return r.consensus.ConfirmRound(startedRound)
+}
+
+// Quiescence.
+
+func (r *Replica) GetTickDeadline() time.Duration { return r.consensus.GetTickDeadline() }
+
+func (r *Replica) UsesLink(link *raft.Link) bool { return r.consensus.UsesLink(link) }
+
+func (r *Replica) EndQuiescence() { r.consensus.EndQuiescence() }
+
+func (r *Replica) IsInQuiescentSet(set *quiescence.Set, mask quiescence.Mask) bool {
+	return r.consensus.IsInQuiescentSet(set, mask)
+}
+
+func (r *Replica) AddQuiescentDigests(digests *quiescence.Digests, set *quiescence.Set) {
+	r.consensus.AddQuiescentDigests(digests, set)
 }
 
 // The vote floor.

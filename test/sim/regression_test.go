@@ -105,7 +105,9 @@ func TestTimestampLookupDoesNotSkipADamagedRange(t *testing.T) {
 	runScenario(t, 3, 3, func(s *scenario) {
 		var result *node.LookupResult
 		s.startLookupsOnRemovedSegments(1, func(r node.LookupResult) { result = &r })
-		s.waitUntil("the scrubber", time.Minute, func() bool { return len(s.leader.getReplica(dataGroup).GetGaps()) > 0 })
+		read := &node.ReadRequest{Consistency: node.Local, MaxBytes: 1000, Groups: []node.GroupRead{{Group: dataGroup, MaxBytes: 1000, Term: node.NoTerm}}}
+		s.startRead(s.leader.process, read, func() {})
+		s.waitUntil("the read finds the damage", time.Minute, func() bool { return len(s.leader.getReplica(dataGroup).GetGaps()) > 0 })
 		require.Nil(t, result, "the lookup ended before the damage was found")
 		s.waitUntil("the lookup", time.Minute, func() bool { return result != nil })
 		require.ErrorIs(t, result.Err, node.ErrUnavailable)

@@ -15,6 +15,9 @@ import (
 // ConfirmationTimeout is how long a read waits for a majority to confirm its leader.
 const ConfirmationTimeout = 2 * time.Second
 
+// minRepetitionDelay exceeds a usual round trip.
+const minRepetitionDelay = 250 * time.Millisecond
+
 // NoTerm in GroupRead.Term skips the leader epoch check.
 const NoTerm = -1
 
@@ -56,6 +59,21 @@ func (v *Verifier) ResolveAllConfirmations() {
 	}
 	clear(waiting)
 	v.spare = waiting[:0]
+}
+
+// TickConfirmations ends the confirmations that have timed out. For the others, a quiescent leader repeats its heartbeats
+// as often as any other, because one may have been lost.
+func (v *Verifier) TickConfirmations() {
+	for _, g := range v.waiting {
+		confirmations := getState(g).confirmations
+		if len(confirmations) == 0 || v.Now() < confirmations[0].deadline-ConfirmationTimeout+minRepetitionDelay {
+			continue
+		}
+		if v.IsDue(raft.HeartbeatInterval/2, uint64(g.ID)) {
+			g.EndQuiescence()
+		}
+		v.ResolveConfirmations(g)
+	}
 }
 
 // ConfirmAccess calls done with the replica once it may answer at the given consistency. The replica is

@@ -53,7 +53,7 @@ type Groups interface {
 	FindGroup(id ids.Group) *group.Group
 	GetMissingGroupError(id ids.Group) error
 	GetShard(id ids.Group) *group.Shard
-	ListGroups() []*group.Group
+	ListActiveGroups() []*group.Group
 	ListShards() []*group.Shard
 }
 

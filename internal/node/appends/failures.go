@@ -136,7 +136,7 @@ func (s *Service) SampleStalls() {
 	m.Expire(now)
 	previousTime, previousIndexes := m.sampleTime, m.lastIndexes
 	m.sampleTime, m.lastIndexes = now, map[ids.Group]uint64{}
-	for _, g := range s.Groups.ListGroups() {
+	for _, g := range s.Groups.ListActiveGroups() {
 		commitIndex := g.GetCommitIndex()
 		if lastIndex := g.GetLastIndex(); lastIndex > commitIndex {
 			m.lastIndexes[g.ID] = lastIndex

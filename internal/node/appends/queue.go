@@ -78,6 +78,7 @@ func (s *Service) holdAppend(request *Request) *flow {
 	}
 	s.heldBytes += request.getCost()
 	state.heldBytes += request.getCost()
+	request.group.Activate()
 	return f
 }
 

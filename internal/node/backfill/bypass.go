@@ -39,7 +39,7 @@ func (c *Coordinator) tickBypass() {
 	isForced := c.Config.Experiments.AlternateWALBypass && c.Now()-c.GetStartTime() < alternationLength &&
 		c.Now()%(alternationPeriod*time.Duration(2+c.Config.ID%2)) < alternationPeriod
 	var totalRate, promptRate, blockedPressure float64
-	isFillingGaps, groups := c.CatchUp.IsReceiving() || c.Reuse.IsReusing(), c.Groups.ListGroups()
+	isFillingGaps, groups := c.CatchUp.IsReceiving() || c.Reuse.IsReusing(), c.Groups.ListActiveGroups()
 	plan := c.planRelease(groups)
 	isFillingGaps = isFillingGaps || plan.releasingCount > 0 && c.redundancy != load.Needed
 	for _, g := range groups {
@@ -74,7 +74,7 @@ func (c *Coordinator) tickBypass() {
 func (c *Coordinator) flushSkippedBatches(maxBytes int64) {
 	var candidates []*group.Group
 	var totalBytes int64
-	for _, g := range c.Groups.ListGroups() {
+	for _, g := range c.Groups.ListActiveGroups() {
 		if g.IsBypassingWAL() && g.GetUnflushedBytes() >= minEarlyFlushBytes {
 			candidates, totalBytes = append(candidates, g), totalBytes+int64(g.GetUnflushedBytes())
 		}

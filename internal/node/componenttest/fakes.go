@@ -79,6 +79,7 @@ func (*groupHost) BeginRecord(byte, uint64) *wire.Writer      { return &wire.Wri
 func (*groupHost) EndRecord(bool) int                         { return 0 }
 func (*groupHost) AdvanceEpoch()                              {}
 func (*groupHost) GetEpoch() uint64                           { return 1 }
+func (*groupHost) GetQuiescenceKey() uint64                   { return 0 }
 func (*groupHost) ReserveTableMemory(*group.Group, int) error { return nil }
 func (*groupHost) GetElectionPriority() raft.ElectionPriority { return raft.NormalPriority }
 func (*groupHost) GetCatalog() *controller.Catalog            { return controller.NewCatalog() }

@@ -74,6 +74,7 @@ type Peers interface {
 
 // Groups is implemented by group.Table.
 type Groups interface {
+	ListActiveGroups() []*group.Group
 	ListGroups() []*group.Group
 }
 

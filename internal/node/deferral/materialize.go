@@ -38,7 +38,7 @@ func (m *Manager) startJobs() {
 	if m.survey.referencedBytes == 0 || !m.shouldMaterialize() {
 		return
 	}
-	candidates := slices.DeleteFunc(slices.Clone(m.Groups.ListGroups()), func(g *group.Group) bool { return !m.canStartJob(g) })
+	candidates := slices.DeleteFunc(slices.Clone(m.Groups.ListActiveGroups()), func(g *group.Group) bool { return !m.canStartJob(g) })
 	slices.SortStableFunc(candidates, func(a, b *group.Group) int {
 		return cmp.Compare(a.GetCoverage().References.FirstAppendTime, b.GetCoverage().References.FirstAppendTime)
 	})

@@ -33,7 +33,7 @@ func (m *Manager) surveyStores() survey {
 	result := survey{isComplete: !m.Replicas.HasUnsyncedRemoval(), firstAppendTime: math.MaxInt64, erasureLag: math.MaxInt64}
 	result.firstFile = math.MaxInt64
 	firstPendingFile := math.MaxInt
-	for _, g := range m.Groups.ListGroups() {
+	for _, g := range m.listSurveyedGroups() {
 		store := m.Stores.GetStore(g)
 		if store == nil {
 			result.isComplete = false

@@ -14,6 +14,7 @@ type Dependencies struct {
 	WAL    WAL
 	Disk   Disk
 	Stores Stores
+	Groups Groups
 	Health Health
 }
 
@@ -33,6 +34,11 @@ type WAL interface {
 // Disk is implemented by diskspace.Monitor.
 type Disk interface {
 	IsFull() bool
+}
+
+// Groups is implemented by group.Table.
+type Groups interface {
+	GetIdleTotals() group.IdleTotals
 }
 
 // Stores is implemented by stores.Manager.

@@ -11,7 +11,8 @@ import (
 // does not bound them closely, because it holds entries compressed.
 type unsyncedMemory struct {
 	totalBytes int64
-	// candidates have such batches and no sync in progress. candidateBytes is their part of totalBytes.
+	// candidates have such batches and no sync in progress. candidateBytes is their part of totalBytes, and that of
+	// the idle replicas.
 	candidates     []syncCandidate
 	candidateBytes int64
 }
@@ -27,9 +28,14 @@ type syncCandidate struct {
 // GetUnsyncedBytes returns the size of the batches that only a sync can release, as of the last tick.
 func (q *Flusher) GetUnsyncedBytes() int64 { return q.unsynced.totalBytes }
 
+// CountUnsyncedBytes returns the replica's part of GetUnsyncedBytes.
+func (q *Flusher) CountUnsyncedBytes(g *group.Group) int64 {
+	return min(int64(g.GetRecentBytes()-g.GetOptionalBytes()), g.GetAppliedBytes()-getState(g).syncedBytes)
+}
+
 func (q *Flusher) countUnsyncedMemory(g *group.Group) {
 	f, m := getState(g), &q.unsynced
-	size := min(int64(g.GetRecentBytes()-g.GetOptionalBytes()), g.GetAppliedBytes()-f.syncedBytes)
+	size := q.CountUnsyncedBytes(g)
 	m.totalBytes += size
 	q.cache.addGroup(g, int64(g.GetRecentBytes()-g.GetOptionalBytes())-size)
 	if size > 0 && !f.needsSync && !f.isSyncQueued {
@@ -55,7 +61,7 @@ func (m *unsyncedMemory) selectExcess(maxBytes int64) []syncCandidate {
 		return nil
 	}
 	slices.SortFunc(m.candidates, func(a, b syncCandidate) int { return cmp.Compare(b.byteSeconds, a.byteSeconds) })
-	for ; excess > 0; count++ {
+	for ; excess > 0 && count < len(m.candidates); count++ {
 		excess -= m.candidates[count].bytes
 	}
 	return m.candidates[:count]

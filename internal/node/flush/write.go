@@ -57,6 +57,7 @@ type groupState struct {
 	syncOffset int64
 	retryTime  time.Duration
 	syncTime   time.Duration
+	isSynced   bool // no sync had anything to do at the last TickFlush
 	// The replica's applied bytes when the current sync began, and when the last successful one did.
 	syncingBytes, syncedBytes int64
 	// usesReferences describes the last write. baseSequence is the WAL write that a deferred sync waits for.
@@ -76,9 +77,10 @@ type groupState struct {
 	markTime                 time.Duration
 }
 
-// ResetFlushBacklog precedes the calls of TickFlush for all replicas, which add up queuedBytes and unsynced.
+// ResetFlushBacklog precedes the calls of TickFlush for all active replicas, which add up queuedBytes and unsynced.
 func (q *Flusher) ResetFlushBacklog() {
-	q.queuedBytes, q.unsynced = 0, unsyncedMemory{candidates: q.unsynced.candidates[:0]}
+	idleBytes := q.Groups.GetIdleTotals().UnsyncedBytes
+	q.queuedBytes, q.unsynced = 0, unsyncedMemory{totalBytes: idleBytes, candidateBytes: idleBytes, candidates: q.unsynced.candidates[:0]}
 	locator := q.WAL.GetLocator()
 	q.hasRetainedFiles.Store(q.WAL.IsRetaining() && len(locator.GetFiles().Numbers) > 0)
 }
@@ -99,7 +101,8 @@ func (q *Flusher) TickFlush(g *group.Group) {
 		}
 	}
 	snapshotVersion := f.getNeededSnapshot(g.GetNamedSnapshotVersion())
-	if g.GetRecentBytes() == 0 && f.snapshotVersion == snapshotVersion {
+	wasSynced := f.isSynced // at the previous visit, which is long ago on a replica that was idle
+	if f.isSynced = g.GetRecentBytes() == 0 && f.snapshotVersion == snapshotVersion; f.isSynced || wasSynced {
 		f.syncTime = now
 	}
 	f.isSnapshotDue = (f.isSnapshotDue || f.removedEnd != snapshotVersion.RemovedEnd) && f.snapshotVersion != snapshotVersion

@@ -2,6 +2,7 @@
 package group
 
 import (
+	"slices"
 	"sync"
 
 	"pacelog/internal/ids"
@@ -16,8 +17,11 @@ type Table struct {
 	newerConfigs sync.Map // by ids.Group, the *controller.TopicConfig of a log that is ahead of the catalog
 	published    sync.Map // by ids.Group, the *replica.Replica of each of groups; for PrepareDraft only
 
-	groups    map[ids.Group]*Group
-	groupList []*Group // in a deterministic order
+	groups           map[ids.Group]*Group
+	groupList        []*Group // in a deterministic order
+	hasRemovedGroups bool     // in groupList
+	active           activeSet
+	isSharingStale   bool // see TickSharedGroups
 
 	shards                       []*Shard
 	scheduledShards, spareShards []*Shard
@@ -32,4 +36,10 @@ func (t *Table) Init(context *process.Context, dependencies Dependencies) {
 }
 
 // ListGroups returns the replicas in a deterministic order. The caller does not modify the slice.
-func (t *Table) ListGroups() []*Group { return t.groupList }
+// Periodic work uses ListActiveGroups.
+func (t *Table) ListGroups() []*Group {
+	if t.hasRemovedGroups {
+		t.groupList, t.hasRemovedGroups = slices.DeleteFunc(slices.Clone(t.groupList), (*Group).isUnregistered), false
+	}
+	return t.groupList
+}

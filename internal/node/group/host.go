@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/node/walwriter"
 	"pacelog/internal/raft"
 	"pacelog/internal/replica"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -52,6 +53,7 @@ func (g *Group) AddOmittedBytes(byteCount int) { g.getShard().output.wal.AddOmit
 
 func (g *Group) MarkDirty() {
 	if !g.isDirty {
+		g.Activate()
 		s := g.getShard()
 		g.isDirty, s.dirtyGroups = true, append(s.dirtyGroups, g)
 		s.AddWork(1)
@@ -61,6 +63,14 @@ func (g *Group) MarkDirty() {
 func (g *Group) GetEpoch() uint64 { return g.table.Rounds.GetEpoch() }
 
 func (g *Group) AdvanceEpoch() { g.getShard().advanceEpoch() }
+
+// GetQuiescenceKey implements replica.Host. Every node has a replica of the metadata group, and judges its catalog by that replica's heartbeats.
+func (g *Group) GetQuiescenceKey() uint64 {
+	if g.ID == ids.MetadataGroup || g.GetState().GetClusterVersion() < version.Cluster5 {
+		return 0
+	}
+	return uint64(g.ID)
+}
 
 func (g *Group) CanFillDisk() bool { return g.ID != ids.MetadataGroup }
 

@@ -43,14 +43,17 @@ type Group struct {
 	// or is -1 if it was outdated.
 	DeletionTime, DeleterOpenTime time.Duration
 
-	table           *Table
-	settings        effectiveSettings
-	isDirty         bool
-	rebaseShare     float64
-	baseBytes       int
-	stalledBytes    int // uncommitted in the latest base, if nothing had committed since the one before
-	baseCommitIndex uint64
-	waitingSequence uint64
+	table            *Table
+	settings         effectiveSettings
+	isDirty          bool
+	isRegistered     bool
+	activity         activity
+	sharedMembership *raft.Membership // at the last TickSharedGroups
+	rebaseShare      float64
+	baseBytes        int
+	stalledBytes     int // uncommitted in the latest base, if nothing had committed since the one before
+	baseCommitIndex  uint64
+	waitingSequence  uint64
 	// basePin, unless zero, is a base that replaces the pin once the batches below baseOffset are durable.
 	basePin    walwriter.Pin
 	baseOffset int64
@@ -88,15 +91,13 @@ func (g *Group) FlushConsensus() {
 
 // MarkClosed is final.
 func (g *Group) MarkClosed() {
+	g.EndQuiescence()
 	g.IsClosed, g.LedTerm = true, 0
 	g.table.newerConfigs.Delete(g.ID)
 	g.AdvanceEpoch()
 }
 
-func (g *Group) SampleRates() {
-	g.ByteRate.Update(g.Now(), g.GetAppliedBytes())
-	g.RecordRate.Update(g.Now(), g.GetAppliedRecordCount())
-}
+func (g *Group) isUnregistered() bool { return !g.isRegistered }
 
 // AssignStore names the store of a salvaged replica.
 func (g *Group) AssignStore(storeID uint64) { g.StoreID = storeID }

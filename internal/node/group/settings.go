@@ -123,6 +123,7 @@ func (t *Table) GetGroupConfig(topic *controller.Topic, group ids.Group) *contro
 
 func (g *Group) ApplyCatalog(catalog *controller.Catalog) {
 	var config *controller.TopicConfig
+	previousPlacement, previousConfig := g.Placement, g.settings.catalogConfig
 	g.Placement = catalog.Groups[g.ID]
 	if g.ID == ids.MetadataGroup {
 		config = &metadataConfig
@@ -133,4 +134,7 @@ func (g *Group) ApplyCatalog(catalog *controller.Catalog) {
 		}
 	}
 	g.selectSettings(config)
+	if g.isRegistered && (g.Placement != previousPlacement || config != previousConfig) {
+		g.table.QueueActivation(g)
+	}
 }

@@ -3,6 +3,7 @@ package group
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/sys/cpu"
 
@@ -17,12 +18,13 @@ type Shard struct {
 	_     cpu.CacheLinePad
 	Index int
 
-	table          *Table
-	groups         []*Group
-	isScheduled    bool
-	dirtyGroups    []*Group
-	takenCount     int      // of dirtyGroups
-	syncBaseGroups []*Group // see SaveSyncBase
+	table            *Table
+	activity         shardActivity
+	hasRemovedGroups bool // in activity.groups
+	isScheduled      bool
+	dirtyGroups      []*Group
+	takenCount       int      // of dirtyGroups
+	syncBaseGroups   []*Group // see SaveSyncBase
 	// syncWaiters are in the order of their sequences. The WAL knows only the shard, up to waitingSequence.
 	syncWaiters     []syncWaiter
 	waitingSequence uint64
@@ -61,8 +63,13 @@ func (t *Table) GetShard(id ids.Group) *Shard {
 
 func (g *Group) getShard() *Shard { return g.table.GetShard(g.ID) }
 
-// ListGroups returns the shard's part of Table.ListGroups.
-func (s *Shard) ListGroups() []*Group { return s.groups }
+// ListActiveGroups returns the shard's part of Table.ListActiveGroups.
+func (s *Shard) ListActiveGroups() []*Group {
+	if s.hasRemovedGroups {
+		s.activity.groups, s.hasRemovedGroups = slices.DeleteFunc(s.activity.groups, (*Group).isUnregistered), false
+	}
+	return s.activity.groups
+}
 
 // AddWork has the next RunShards run the shard. A unit of workCount is one message, sync or changed replica. An isolated
 // shard is running, and needs no scheduling.

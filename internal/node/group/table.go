@@ -1,7 +1,6 @@
 package group
 
 import (
-	"slices"
 	"time"
 
 	"pacelog/internal/batch"
@@ -45,24 +44,31 @@ func (t *Table) PrepareDraft(id ids.Group, data batch.Batch) replica.Draft {
 func (t *Table) UnregisterGroup(g *Group) {
 	delete(t.groups, g.ID)
 	t.published.Delete(g.ID)
-	isSame, shard := func(other *Group) bool { return other == g }, g.getShard()
-	t.groupList, shard.groups = slices.DeleteFunc(slices.Clone(t.groupList), isSame), slices.DeleteFunc(shard.groups, isSame)
+	g.Activate()
+	shard := g.getShard()
+	g.isRegistered, t.hasRemovedGroups, t.isSharingStale, shard.hasRemovedGroups, shard.activity.isChanged = false, true, true, true, true
 	g.setBaseBytes(0)
 }
 
 func (t *Table) UnregisterAllGroups() {
 	clear(t.groups)
 	t.published.Clear()
-	t.groupList = nil
+	for _, g := range t.groupList {
+		g.Activate()
+	}
+	t.groupList, t.active = nil, activeSet{}
 	for _, shard := range t.shards {
-		shard.groups = nil
+		shard.activity = shardActivity{}
 	}
 }
 
 func (t *Table) RegisterGroup(g *Group) {
 	t.groups[g.ID] = g
 	t.published.Store(g.ID, g.Replica)
-	t.groupList, g.getShard().groups = append(t.groupList, g), append(g.getShard().groups, g)
+	activity := &g.getShard().activity
+	t.groupList, activity.groups = append(t.groupList, g), append(activity.groups, g)
+	g.isRegistered, activity.isChanged = true, true
+	g.Activate()
 	g.ApplyCatalog(t.Metadata.GetCatalog())
 	g.HandleSynced(t.WAL.GetSyncedSequence())
 }
@@ -74,13 +80,23 @@ func (t *Table) GetMissingGroupError(id ids.Group) error {
 	return nodeerr.ErrNotLeader
 }
 
+// HasNewMembership reports that TickSharedGroups has yet to see the membership.
+func (g *Group) HasNewMembership() bool { return g.sharedMembership != g.GetMembership() }
+
 // TickSharedGroups tells the peer table which nodes vote in a group together with this one.
 func (t *Table) TickSharedGroups() {
 	if !t.IsDue(250*time.Millisecond, 0) {
 		return
 	}
+	for _, g := range t.ListActiveGroups() {
+		t.isSharingStale, g.sharedMembership = t.isSharingStale || g.HasNewMembership(), g.GetMembership()
+	}
+	if !t.isSharingStale {
+		return
+	}
+	t.isSharingStale = false
 	t.Peers.ClearSharedGroups()
-	for _, g := range t.groupList {
+	for _, g := range t.ListGroups() {
 		if g.IsVoter() {
 			for _, member := range g.GetMembership().Members {
 				if member.CanVote() {

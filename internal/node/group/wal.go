@@ -32,6 +32,7 @@ func (g *Group) SaveBase() {
 // durable in the store. A base written after the sync would copy all that arrived meanwhile. A busy node leaves it to
 // the shard, which writes it first in its next run, and so in the open WAL write.
 func (g *Group) SaveSyncBase() {
+	g.Activate()
 	if !g.table.UsesShards || g.ID == ids.MetadataGroup {
 		g.writeSyncBase()
 		return
@@ -81,6 +82,7 @@ func (g *Group) movePin(pin walwriter.Pin) {
 	}
 	g.rebaseShare = minShare + (1-minShare)*g.table.Random.Float64()
 	g.Pin, g.basePin = pin, walwriter.Pin{}
+	g.Activate()
 }
 
 func (g *Group) setBaseBytes(size int) {

@@ -62,12 +62,16 @@ type Disk interface {
 
 // Peers is implemented by peers.Table.
 type Peers interface {
+	ListSharingPeers() []*peers.Peer
 	EnsurePeer(id ids.Node) *peers.Peer
 	ExchangeMissShares(judge func([]leadership.PeerOutcome) (ownShare float64, isUnfit bool))
 }
 
 // Groups is implemented by group.Table.
 type Groups interface {
+	GetIdleTotals() group.IdleTotals
+	ListActiveGroups() []*group.Group
+	SampleRates()
 	ListGroups() []*group.Group
 }
 

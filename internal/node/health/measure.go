@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
 	"pacelog/internal/raft"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/vfs"
@@ -116,15 +117,13 @@ func (m *Monitor) UpdateHealth(latencyTarget time.Duration) {
 	if m.WAL.IsWriting() {
 		conditions.PendingWriteAge = m.Now() - m.WAL.GetWriteStart()
 	}
-	isRateDue := m.Now()-m.rateTime >= rateInterval
-	if isRateDue {
-		m.rateTime = m.Now()
-		m.isCutOffFromQuorum = slices.ContainsFunc(m.Groups.ListGroups(), (*group.Group).IsCutOffFromQuorum)
+	if m.Now()-m.rateTime >= rateInterval {
+		m.rateTime, m.isCutOffFromQuorum = m.Now(), m.checkCutOffFromQuorum()
+		m.Groups.SampleRates()
 	}
-	for _, g := range m.Groups.ListGroups() {
-		if isRateDue {
-			g.SampleRates()
-		}
+	idle := m.Groups.GetIdleTotals()
+	conditions.LeaderCount, conditions.LeaderByteRate = idle.LeaderCount, idle.LeaderByteRate
+	for _, g := range m.Groups.ListActiveGroups() {
 		if g.LedTerm != 0 {
 			conditions.LeaderCount++
 			conditions.LeaderByteRate += int64(g.ByteRate.PerSecond)
@@ -151,6 +150,15 @@ func (m *Monitor) UpdateHealth(latencyTarget time.Duration) {
 	default:
 		m.electionPriority = raft.NormalPriority
 	}
+}
+
+// checkCutOffFromQuorum needs the idle replicas only while a peer is down.
+func (m *Monitor) checkCutOffFromQuorum() bool {
+	groups := m.Groups.ListActiveGroups()
+	if slices.ContainsFunc(m.Peers.ListSharingPeers(), func(p *peers.Peer) bool { return !p.Link.IsAlive }) {
+		groups = m.Groups.ListGroups()
+	}
+	return slices.ContainsFunc(groups, (*group.Group).IsCutOffFromQuorum)
 }
 
 // judgeOutcome compares this node's misses with those of its peers, once per leadership.MissInterval.

@@ -32,7 +32,7 @@ func (m *Monitor) shouldPreferLedGroups(latencyTarget time.Duration) bool {
 		return p.Link.CanReach(member) && !p.Health.IsFailed && !p.Health.WasOverloaded &&
 			p.Health.IsMuchFasterThan(health)
 	}
-	return !slices.ContainsFunc(m.Groups.ListGroups(), func(g *group.Group) bool {
+	return !slices.ContainsFunc(m.Groups.ListActiveGroups(), func(g *group.Group) bool {
 		return g.LedTerm == 0 && g.ID != ids.MetadataGroup && !g.GetMembership().HasQuorum(isFaster)
 	})
 }

@@ -51,6 +51,8 @@ type Peers interface {
 // Groups is implemented by group.Table.
 type Groups interface {
 	FindGroup(id ids.Group) *group.Group
+	ListActiveGroups() []*group.Group
+	SampleIdleLeaders(groups []*group.Group, maxCount int) []*group.Group
 	ListGroups() []*group.Group
 }
 

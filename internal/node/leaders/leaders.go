@@ -68,7 +68,7 @@ func (s *Supervisor) MeasureLeaders(latencyTarget time.Duration) {
 }
 
 func (s *Supervisor) measureCommits(latencyTarget time.Duration) {
-	for _, g := range s.Groups.ListGroups() {
+	for _, g := range s.Groups.ListActiveGroups() {
 		if g.LedTerm != 0 {
 			getState(g).commitProgress.Observe(s.Now(), g.GetCommitIndex(), g.GetLastIndex(), latencyTarget)
 		}

@@ -100,7 +100,7 @@ func (s *Supervisor) planTransfers() {
 	s.scheduleHandovers()
 	input := s.buildPlannerInput()
 	wasHeld := map[ids.Group]bool{}
-	for _, g := range s.Groups.ListGroups() {
+	for _, g := range s.listPlannedGroups() {
 		input.IsTransferring = input.IsTransferring || (g.GetRole() == raft.Leader && !g.CanPropose())
 		if g.CanPropose() && (g.IsEstablishedLeader() || input.ForcedReason != "" || s.isCommitStalled(g)) {
 			s.settleTransferAttempt(g)

@@ -314,6 +314,10 @@ func (s *Service) TickCommands() {
 	}
 	if s.IsDue(time.Second, 0) && g.GetLeaderAge() > peers.SlowHeartbeatInterval && !s.hasPeriodicCommand() {
 		loads, storedBytes, hasChanges := s.Loads.TakeLoads(), s.Loads.GetStoredBytes(), false
+		if !s.startReconciliation(loads != nil) {
+			s.retryDeletions(time.Second)
+			return
+		}
 		plan := func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {
 			view.Loads, view.StoredBytes = loads, storedBytes
 			records := controller.Reconcile(catalog, view)
@@ -323,6 +327,7 @@ func (s *Service) TickCommands() {
 		done := func(commandReply) {
 			if hasChanges { // More moves are likely to follow, and their sizes decide how many start at once.
 				s.Loads.MeasureStoredBytes()
+				s.reconciliation = reconciliation{}
 			}
 		}
 		s.insertCommand(len(s.queue), queuedCommand{plan, done, kindPeriodic})

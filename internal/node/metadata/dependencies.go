@@ -91,6 +91,7 @@ type Groups interface {
 type Routes interface {
 	AdvanceTopologyVersion()
 	GetGroupView(group ids.Group) controller.GroupView
+	WatchTopology() (uint64, <-chan struct{})
 }
 
 // Indirect is implemented by indirect.Router.

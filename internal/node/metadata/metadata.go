@@ -17,6 +17,7 @@ type Service struct {
 	*process.Context
 	Dependencies
 
+	reconciliation       reconciliation
 	reader               catalogReader
 	waiters              []catalogWaiter
 	checks               topicChecks

@@ -33,7 +33,9 @@ const (
 	MessageLinkProbe
 	MessageAnnouncementRequest
 	messageProbe
-	messageMissShare // only to a peer that supports version.Cluster5
+	messageMissShare        // only to a peer that supports version.Cluster5
+	MessageQuiescenceDigest // from version.Cluster5 on
+	MessageQuiescenceReply
 )
 
 const (
@@ -161,6 +163,11 @@ func (t *Table) openRaftOutbox(p *Peer, lane transport.Lane) *wire.Writer {
 	p.raftExpiry = t.Now() + inactivityTimeout
 	t.activatePeer(p)
 	return t.OpenOutbox(p, lane)
+}
+
+// OpenReplicationOutbox is OpenOutbox for a message that stands for those of several groups.
+func (t *Table) OpenReplicationOutbox(p *Peer) *wire.Writer {
+	return t.openRaftOutbox(p, transport.Live)
 }
 
 func selectLane(message *raft.Message) transport.Lane {

@@ -12,6 +12,8 @@ const (
 	IdleTickInterval  = 100 * time.Millisecond
 	idleDelay         = 2 * time.Second
 	idleVisitInterval = 300 * time.Millisecond
+	// A visit of replicasPerTick active replicas takes a quarter of a tick. With more of them, visits are rarer in proportion.
+	replicasPerTick = 2500
 	// PauseThreshold is the lateness of a tick from which the process counts as having been paused.
 	PauseThreshold = 150 * time.Millisecond
 )
@@ -44,6 +46,11 @@ func (c *Context) IsDue(period time.Duration, phase uint64) bool {
 	return (c.tickCount+phase)%uint64(period/TickInterval) < c.tickCount-c.visitedCount
 }
 
+// GetMinDelay returns a time that passes before the tick in which IsDue next holds.
+func (c *Context) GetMinDelay(period time.Duration, phase uint64) time.Duration {
+	return period - time.Duration((c.tickCount+phase)%uint64(period/TickInterval)+1)*TickInterval
+}
+
 // StartTicker records the start of the process. The caller runs the first tick; each BeginTick schedules the next.
 func (c *Context) StartTicker(onTick func()) {
 	c.onTick = onTick
@@ -70,9 +77,13 @@ func (c *Context) BeginTick(isActive bool) (lateness time.Duration) {
 }
 
 // IsVisitDue reports whether this tick visits the groups. Such a tick ends with EndVisit.
-func (c *Context) IsVisitDue() bool {
-	return !c.isIdle || time.Duration(c.tickCount-c.visitedCount)*TickInterval >= idleVisitInterval
+func (c *Context) IsVisitDue(activeCount int) bool {
+	tickCount := c.tickCount - c.visitedCount
+	return time.Duration(tickCount)*TickInterval >= idleVisitInterval || !c.isIdle && uint64(activeCount) <= max(tickCount, 1)*replicasPerTick
 }
+
+// GetVisitedTickCount returns the tick count at the last EndVisit.
+func (c *Context) GetVisitedTickCount() uint64 { return c.visitedCount }
 
 func (c *Context) EndVisit() { c.visitedCount = c.tickCount }
 

@@ -16,7 +16,7 @@ func TestPeriodicWorkKeepsItsRateOnAnIdleNode(t *testing.T) {
 		c, dueCount := f.Context, 0
 		tick := func() {
 			c.BeginTick(isActive)
-			if !c.IsVisitDue() {
+			if !c.IsVisitDue(0) {
 				return
 			}
 			visitCounts[isActive]++

@@ -1,12 +1,13 @@
 package process
 
 const (
-	// A node with more than replicasPerScanTick replicas runs a Scan every second tick, and so on up to maxScanTickCount.
+	// A node with more than replicasPerScanTick replicas runs a Scan every second tick, and so on up to MaxScanTickCount.
 	replicasPerScanTick = 128
-	maxScanTickCount    = 4
+	// MaxScanTickCount is the longest period of a Scan.
+	MaxScanTickCount = 4
 )
 
-// Scan schedules periodic work that visits every replica, but that no commit or election waits for.
+// Scan schedules periodic work that visits every active replica, but that no commit or election waits for.
 type Scan struct {
 	// Phase keeps the scans of a node in different ticks.
 	Phase     uint64
@@ -16,7 +17,7 @@ type Scan struct {
 // RunScan calls run if isUrgent or if the scan is due on a node with replicaCount replicas. Within run, IsDue covers the
 // time since the previous call of run.
 func (c *Context) RunScan(s *Scan, replicaCount int, isUrgent bool, run func()) {
-	period := uint64(min(1+(replicaCount-1)/replicasPerScanTick, maxScanTickCount))
+	period := uint64(min(1+(replicaCount-1)/replicasPerScanTick, MaxScanTickCount))
 	if !isUrgent && (c.tickCount+s.Phase)%period >= c.tickCount-s.tickCount {
 		return
 	}

@@ -67,6 +67,7 @@ type Disk interface {
 type Peers interface {
 	FindPeer(id ids.Node) *peers.Peer
 	GetPublishedTimeBounds() peers.TimeBounds
+	ListActivePeers() []*peers.Peer
 	ListPeers() []*peers.Peer
 }
 
@@ -80,6 +81,8 @@ type Calls interface {
 // Groups is implemented by group.Table.
 type Groups interface {
 	FindGroup(id ids.Group) *group.Group
+	GetIdleTotals() group.IdleTotals
+	ListActiveGroups() []*group.Group
 	ListGroups() []*group.Group
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/iosched"
 )
@@ -35,10 +36,12 @@ func (m *Manager) StartProducers() {
 }
 
 func (m *Manager) TickProducers() {
-	memoryBytes := 0
 	m.budget.ReadWindowBytes = m.Scheduler.GetWindowBytes(iosched.ColdRead)
-	maxTableBytes := m.computeMaxTableBytes()
-	for _, g := range m.Groups.ListGroups() {
+	groups, memoryBytes, maxTableBytes := m.Groups.ListActiveGroups(), m.Groups.GetIdleTotals().ProducerBytes, m.Limits.ProducerBytes/2
+	if m.isEvictionNeeded() {
+		groups, memoryBytes, maxTableBytes = m.Groups.ListGroups(), 0, m.computeMaxTableBytes()
+	}
+	for _, g := range groups {
 		memoryBytes += g.GetProducerBytes()
 		if m.Stores.HasOpenStore(g) && g.HasEvictedProducers() {
 			m.tickProducerStore(g)
@@ -54,6 +57,16 @@ func (m *Manager) TickProducers() {
 			"bytes", memoryBytes, "limit", m.Limits.ProducerBytes)
 	}
 	m.wasFull = isFull
+}
+
+// isEvictionNeeded reports that the tables of this node or of a peer take too much memory together, which concerns idle replicas too.
+func (m *Manager) isEvictionNeeded() bool {
+	totalBytes := m.Groups.GetIdleTotals().ProducerTableBytes
+	for _, g := range m.Groups.ListActiveGroups() {
+		totalBytes += g.GetProducerTableBytes()
+	}
+	return totalBytes > m.Limits.ProducerBytes/2 || m.IsProducerMemoryFull() ||
+		slices.ContainsFunc(m.Peers.ListActivePeers(), func(p *peers.Peer) bool { return p.Link.IsAlive && p.IsProducerMemoryFull })
 }
 
 // computeMaxTableBytes keeps the tables at half of their bound, so that only a failing disk lets them reach it. The

@@ -112,6 +112,8 @@ type Groups interface {
 	ShardGroups
 	DecodeGroup(base walwriter.Record) (*group.Group, error)
 	GetShard(id ids.Group) *group.Shard
+	GetOldestIdlePin() walwriter.Pin
+	ListActiveGroups() []*group.Group
 	ListGroups() []*group.Group
 	ListShards() []*group.Shard
 	NewGroup(id ids.Group, storeID uint64, build func(replica.Host) (*replica.Replica, error)) (*group.Group, error)

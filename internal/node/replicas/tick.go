@@ -20,16 +20,20 @@ const (
 	storeScanDivisor = 16
 )
 
-// consensusTick is the input of one tick of all replicas.
+// consensusTick is the input of one tick of all active replicas.
 type consensusTick struct {
 	maxTailBytes   int
 	clusterVersion version.Cluster
 }
 
-func (d *Driver) PostGroupTick() {
+// PostGroupTick runs prepare and TickGroups before the next tick.
+func (d *Driver) PostGroupTick(prepare func()) {
 	if !d.isGroupTickPosted {
 		d.isGroupTickPosted = true
-		d.Loop.Post(func() { d.TickGroups(true) })
+		d.Loop.Post(func() {
+			prepare()
+			d.TickGroups(true)
+		})
 	}
 }
 
@@ -40,7 +44,7 @@ func (d *Driver) TickGroups(isUrgent bool) {
 	tick := &consensusTick{d.getMaxTailBytes(), d.Directory.GetClusterVersion()}
 	d.tailBytes = 0
 	for _, w := range d.workers {
-		if count := len(w.shard.ListGroups()); count > 0 {
+		if count := len(w.shard.ListActiveGroups()); count > 0 {
 			w.tick = tick
 			w.shard.AddWork(count / ticksPerWork)
 		}
@@ -48,11 +52,11 @@ func (d *Driver) TickGroups(isUrgent bool) {
 	d.RunShards()
 	// The scan releases the WAL, so a fast node cannot wait for it.
 	isUrgent = isUrgent || d.WAL.GetPosition()-d.storeScanPosition > d.WAL.GetTargetBytes()/storeScanDivisor
-	d.RunScan(&d.storeScan, len(d.Groups.ListGroups()), isUrgent, d.scanStores)
+	d.RunScan(&d.storeScan, len(d.Groups.ListActiveGroups()), isUrgent, d.scanStores)
 }
 
 func (d *Driver) getMaxTailBytes() int {
-	groupCount := len(d.Groups.ListGroups())
+	groupCount := len(d.Groups.ListActiveGroups())
 	switch {
 	case d.tailBytes <= d.Limits.TailBytes || groupCount == 0:
 		return min(maxGroupTailBytes, d.Limits.TailBytes)
@@ -65,7 +69,7 @@ func (d *Driver) getMaxTailBytes() int {
 // tickGroups follows the shard's messages, so that no timeout overtakes one that has arrived.
 func (w *shardWorker) tickGroups() {
 	w.result.tick = w.tick
-	for _, g := range w.shard.ListGroups() {
+	for _, g := range w.shard.ListActiveGroups() {
 		if g.ID == ids.MetadataGroup || w.deferredGroups[g.ID] || !w.Rollback.IsVerified(g) {
 			w.result.untickedGroups = append(w.result.untickedGroups, g)
 			continue
@@ -100,11 +104,10 @@ func finishTick(g *group.Group, tick *consensusTick, appends ShardAppends) (tail
 func (d *Driver) scanStores() {
 	d.storeScanPosition = d.WAL.GetPosition()
 	d.Flusher.ResetFlushBacklog()
-	for _, g := range d.Groups.ListGroups() {
+	for _, g := range d.Groups.ListActiveGroups() {
 		d.Stores.RefreshFromStore(g)
 		d.Appends.ExpireAppends(g)
 		d.Admission.MarkIfOverdue(g)
-		d.Access.ResolveConfirmations(g)
 		d.Reads.DropFinishedReads(g)
 		d.Flusher.TickDiskless(g)
 		d.Flusher.TickFlush(g)
@@ -114,18 +117,18 @@ func (d *Driver) scanStores() {
 
 // TickMaintenance starts the background work of each replica that is due.
 func (d *Driver) TickMaintenance() {
-	for _, g := range d.Groups.ListGroups() {
+	for _, g := range d.Groups.ListActiveGroups() {
 		if d.IsDue(maintenanceInterval, uint64(g.ID)) {
 			d.Metadata.NotifyInitialVoters(g)
 			d.maintainGroup(g)
 		}
 	}
-	d.RunScan(&d.compactionScan, len(d.Groups.ListGroups()), d.hasCompactionCandidate, d.scanCompaction)
+	d.RunScan(&d.compactionScan, len(d.Groups.ListActiveGroups()), d.hasCompactionCandidate, d.scanCompaction)
 }
 
 func (d *Driver) scanCompaction() {
 	var survey compactor.Survey
-	for _, g := range d.Groups.ListGroups() {
+	for _, g := range d.Groups.ListActiveGroups() {
 		d.Compactor.SurveyCompaction(g, &survey)
 	}
 	d.hasCompactionCandidate = survey.HasCandidate()

@@ -122,7 +122,10 @@ func (d *Driver) TickWAL() {
 	}
 	d.WAL.ProbeIfIdle(d.Rollback.HasUnsavedPositions())
 	oldestPin := d.WAL.GetNodePin()
-	for _, g := range d.Groups.ListGroups() {
+	if pin := d.Groups.GetOldestIdlePin(); pin.Sequence < oldestPin.Sequence {
+		oldestPin = pin
+	}
+	for _, g := range d.Groups.ListActiveGroups() {
 		if g.Pin.Sequence < oldestPin.Sequence {
 			oldestPin = g.Pin
 		}

@@ -19,7 +19,7 @@ import (
 // ProposeDecisions proposes retention and producer expiry. It requires an established leader and a current catalog
 // that knows the group.
 func (p *Planner) ProposeDecisions(g *group.Group) {
-	if !p.IsDue(time.Second, uint64(g.ID)) {
+	if !p.startDecision(g) {
 		return
 	}
 	if len(g.ListProposedTransactions()) > 0 {
@@ -36,12 +36,17 @@ func (p *Planner) ProposeDecisions(g *group.Group) {
 
 // mayHaveOldRecords reports whether a search for the records before cutoff could advance the log start.
 func (p *Planner) mayHaveOldRecords(g *group.Group, cutoff int64) bool {
-	local, written := getState(g), g.GetCoverage().Written
+	local := getState(g)
 	// A backfill can bring older records, and a corrected clock a cap on the time.
 	if len(g.GetGaps()) > 0 || local.nextAppendTime > p.getMaxValidTime() {
 		local.nextAppendTime = 0
 	}
-	return local.nextAppendTime < cutoff && len(written) > 0 && written[len(written)-1].End > g.GetState().LogStart
+	return local.nextAppendTime < cutoff && hasStoredRecords(g)
+}
+
+func hasStoredRecords(g *group.Group) bool {
+	written := g.GetCoverage().Written
+	return len(written) > 0 && written[len(written)-1].End > g.GetState().LogStart
 }
 
 // getCountedStart returns the offset from which the store's bytes count toward retention.bytes. Until the store has reached
@@ -98,6 +103,7 @@ func (p *Planner) decideRetention(g *group.Group, now int64, config controller.T
 	search := newSizeSearch(coverage, config.RetentionBytes, countedStart)
 	isTooLarge = isTooLarge && search != local.finishedSizeSearch
 	if !needsCompaction && !checksErasure && !isTooLarge && !isTooOld && proposed.LogStart == 0 && proposed.PurgePoint <= state.PurgePoint {
+		p.settleDecision(g, now)
 		return
 	}
 	local.isDeciding = true

@@ -63,7 +63,7 @@ func (p *Planner) findElapsedLogStart(g *group.Group, config *controller.TopicCo
 
 // sampleFollowerLogEnd extends the histories that decideRetention extends on a leader.
 func (p *Planner) sampleFollowerLogEnd(g *group.Group) {
-	if g.Config != nil && !g.IsEstablishedLeader() && p.IsDue(time.Second, uint64(g.ID)) && p.hasUnreliableTimes(g) {
+	if g.Config != nil && !g.IsEstablishedLeader() && p.startDecision(g) && p.hasUnreliableTimes(g) {
 		p.findElapsedLogStart(g, g.Config)
 		p.buildLagPolicy(g, g.Config, 0)
 	}

@@ -31,6 +31,7 @@ type groupState struct {
 	// finishedSizeSearch is the latest exact one whose result is committed.
 	finishedSizeSearch sizeSearch
 	isDeciding         bool
+	schedule           decisionSchedule
 	erasureCheckTime   time.Duration
 	// nextAppendTime is that of the oldest record that the last search by age kept, or 0.
 	nextAppendTime int64

@@ -75,6 +75,7 @@ type Calls interface {
 // Groups is implemented by group.Table.
 type Groups interface {
 	FindGroup(id ids.Group) *group.Group
+	ListActiveGroups() []*group.Group
 	ListGroups() []*group.Group
 }
 

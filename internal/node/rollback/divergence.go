@@ -90,6 +90,7 @@ func (d *Detector) StopReplica(g *group.Group) {
 	if g.GetRole() == raft.Leader {
 		g.StepDown(raft.Cause{Reason: raft.ReasonLeaderLost})
 	}
+	g.EndQuiescence()
 	g.MarkDirty()
 }
 

@@ -99,7 +99,7 @@ func (d *Detector) tickVoteFloors() {
 	}
 	var groups, unconfirmed []*group.Group
 	isSearchDue := d.Now() >= max(d.voterPolling.lastSearchTime, d.Peers.GetNetworkStartTime())+membershipSearchInterval
-	for _, g := range d.Groups.ListGroups() {
+	for _, g := range d.Groups.ListActiveGroups() {
 		switch {
 		case d.IsDiverged(g):
 		case d.IsVerified(g) || d.isBootConfirmed(g):

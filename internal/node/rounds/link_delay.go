@@ -56,6 +56,9 @@ func (t *Tracker) settleProbes(p *peers.Peer) {
 		case t.Now()-probe.sendTime > raft.MaxInStepLag:
 			p.Link.IsDelayed = true
 		case p.Link.Round >= probe.round:
+			if p.Link.IsDelayed {
+				p.Link.DelayEndTime = t.Now()
+			}
 			p.Link.IsDelayed, state.expiry = false, probe.sendTime+raft.MaxInStepLag+delayProbeInterval
 		default:
 			return

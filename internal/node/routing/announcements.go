@@ -53,17 +53,7 @@ func (t *Table) UpdateAnnouncement(g *group.Group) {
 		return
 	}
 	var buffer [8]ids.Node
-	inStep := append(buffer[:0], t.Config.ID)
-	isNew := g.GetLeaderAge() < inheritedInStepAge
-	isEmpty := g.GetState().NextOffset == 0
-	g.VisitProgress(func(progress raft.Progress) {
-		if member, _ := membership.FindMember(progress.Member.ID); member.CanVote() &&
-			!slices.Contains(inStep, member.Node) &&
-			(progress.WasInStep || (isNew && progress.IsAlive &&
-				(isEmpty || (old != nil && slices.Contains(old.View.InStep, member.Node))))) {
-			inStep = append(inStep, member.Node)
-		}
-	})
+	inStep := t.listInStepNodes(buffer[:0], g, old)
 	version := uint64(1)
 	if old != nil && old.View.Term == term {
 		if old.Membership == membership && slices.Equal(old.View.InStep, inStep) {
@@ -73,6 +63,22 @@ func (t *Table) UpdateAnnouncement(g *group.Group) {
 	}
 	t.setRoute(g.ID, newRoute(t.Config.ID, term, version, membership, slices.Clone(inStep)))
 	t.changed = append(t.changed, g.ID)
+}
+
+// listInStepNodes appends the in-step set of the leader g to inStep. old is the group's route, or nil.
+func (t *Table) listInStepNodes(inStep []ids.Node, g *group.Group, old *Route) []ids.Node {
+	inStep = append(inStep, t.Config.ID)
+	isNew := g.GetLeaderAge() < inheritedInStepAge
+	isEmpty := g.GetState().NextOffset == 0
+	g.VisitProgress(func(progress raft.Progress) {
+		if member, _ := g.GetCommittedMembership().FindMember(progress.Member.ID); member.CanVote() &&
+			!slices.Contains(inStep, member.Node) &&
+			(progress.WasInStep || (isNew && progress.IsAlive &&
+				(isEmpty || (old != nil && slices.Contains(old.View.InStep, member.Node))))) {
+			inStep = append(inStep, member.Node)
+		}
+	})
+	return inStep
 }
 
 // clearLeader keeps a group's members and marks its leader as unknown.
@@ -93,7 +99,7 @@ func (t *Table) ForgetLeader(leader ids.Node) {
 
 func (t *Table) TickAnnouncements() {
 	if t.IsDue(100*time.Millisecond, 0) {
-		for _, g := range t.Groups.ListGroups() {
+		for _, g := range t.Groups.ListActiveGroups() {
 			entry := t.entries[g.ID]
 			if g.GetRole() == raft.Leader {
 				t.UpdateAnnouncement(g)

@@ -37,7 +37,7 @@ type Peers interface {
 // Groups is implemented by group.Table.
 type Groups interface {
 	FindGroup(id ids.Group) *group.Group
-	ListGroups() []*group.Group
+	ListActiveGroups() []*group.Group
 }
 
 // Metadata is implemented by metadata.Service.

@@ -41,6 +41,7 @@ type Disk interface {
 
 // Groups is implemented by group.Table.
 type Groups interface {
+	ListActiveGroups() []*group.Group
 	ListGroups() []*group.Group
 }
 

@@ -20,7 +20,7 @@ const (
 
 // recheckFailedReads scrubs, ahead of the sweep, each range whose read has returned an I/O error.
 func (s *Scrubber) recheckFailedReads() {
-	for _, g := range s.Groups.ListGroups() {
+	for _, g := range s.Groups.ListActiveGroups() {
 		if store := s.Stores.GetStore(g); store != nil && !getState(g).isRechecking && store.GetReadError() != nil {
 			s.recheckStore(g, store)
 		}
@@ -38,8 +38,11 @@ func (s *Scrubber) retrySuspendedRange(g *group.Group) {
 		state.suspendedRetryTime = s.Now() + hungRetryDelay
 	}
 	state.hungOffsetCount = hungOffsetCount
-	if !g.GetCoverage().HasSuspendedRanges {
-		state.suspendedRetryTime = s.Now() + suspendedRetryInterval
+	wasSuspended := state.isSuspended
+	if state.isSuspended = g.GetCoverage().HasSuspendedRanges; !state.isSuspended {
+		state.suspendedRetryTime = 0
+	} else if !wasSuspended {
+		state.suspendedRetryTime = max(state.suspendedRetryTime, s.Now()+suspendedRetryInterval)
 	} else if s.Now() >= state.suspendedRetryTime && !state.isRechecking {
 		state.isRechecking, state.suspendedRetryTime = true, s.Now()+suspendedRetryInterval
 		s.Stores.RunStoreJob(g, iosched.ColdRead, stores.StepBytes, (*segment.Store).RetrySuspendedRange, func(err error) {

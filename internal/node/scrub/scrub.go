@@ -24,6 +24,7 @@ type Scrubber struct {
 	readBytes  int64
 	savedBytes int64
 	pause      scrubPause
+	stores     storeList
 }
 
 // Init must precede any other call.
@@ -35,6 +36,7 @@ func (s *Scrubber) Init(context *process.Context, dependencies Dependencies) {
 type groupState struct {
 	scrubTime            time.Duration
 	isRechecking         bool
+	isSuspended          bool // at the last visit
 	nextReadErrorLogTime time.Duration
 	suspendedRetryTime   time.Duration
 	hungOffsetCount      int64 // the last result of countHungOffsets

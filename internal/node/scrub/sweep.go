@@ -97,24 +97,6 @@ func (s *Scrubber) loadCursor() {
 	})
 }
 
-// selectGroup returns the first group from the cursor on that is due, or nil, and the size of all stores.
-func (s *Scrubber) selectGroup() (selected *group.Group, storedBytes int64) {
-	for _, g := range s.Groups.ListGroups() {
-		// A store that is about to open keeps its turn.
-		isOpening := !s.Stores.HasOpenStore(g) && s.Now()-s.GetStartTime() < minScrubAge
-		if !isOpening && len(g.GetCoverage().Written) == 0 {
-			continue
-		}
-		storedBytes += g.GetCoverage().StoredBytes
-		isDue := getState(g).scrubTime == 0 || s.Now()-getState(g).scrubTime >= minScrubAge
-		// The unsigned difference wraps, which puts the groups below the cursor last.
-		if isDue && (selected == nil || g.ID-s.cursor.Group < selected.ID-s.cursor.Group) {
-			selected = g
-		}
-	}
-	return selected, storedBytes
-}
-
 // isSaveDue saves often after a start, so that a node that restarts every few seconds still advances.
 func (s *Scrubber) isSaveDue() bool {
 	return s.readBytes-s.savedBytes >= min(max(s.savedBytes/4, minScrubRate), maxUnsavedScrubBytes)

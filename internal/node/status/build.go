@@ -38,6 +38,7 @@ func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
 	}
 	report.Counters.LeaderChanges, report.Counters.HeldTransfers = maps.Clone(r.Counters.LeaderChanges), maps.Clone(r.Counters.HeldTransfers)
 	report.DiskFreeBytes, report.DiskTotalBytes = r.Disk.GetCapacity()
+	report.ActiveCount = len(r.Groups.ListActiveGroups())
 	unconfirmedCount := 0
 	for _, g := range r.Groups.ListGroups() {
 		if g.LedTerm != 0 {

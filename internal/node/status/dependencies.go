@@ -89,6 +89,7 @@ type Peers interface {
 // Groups is implemented by group.Table.
 type Groups interface {
 	FindGroup(id ids.Group) *group.Group
+	ListActiveGroups() []*group.Group
 	ListGroups() []*group.Group
 }
 

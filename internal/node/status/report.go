@@ -86,6 +86,7 @@ type Report struct {
 	AwaitsOnlyMoves bool `json:"awaits_only_moves,omitempty"`
 	ReplicaCount    int  `json:"replica_count"`
 	InStepCount     int  `json:"in_step_count"`
+	ActiveCount     int  `json:"active_count"` // replicas that are not idle
 	QuorumCount     int  `json:"quorum_count"` // replicas that lead, or that acknowledge a leader's tail
 	LeaderCount     int  `json:"leader_count"`
 	IsOverloaded    bool `json:"is_overloaded"`

@@ -30,7 +30,7 @@ func (r *Reporter) checkStores() {
 	check.problems = nil
 	unopenedSince := map[*group.Group]time.Duration{}
 	var overdue []*group.Group
-	for _, g := range r.Groups.ListGroups() {
+	for _, g := range r.Groups.ListActiveGroups() {
 		if r.Stores.HasOpenStore(g) || g.Placement == nil {
 			continue
 		}

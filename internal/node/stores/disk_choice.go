@@ -113,6 +113,7 @@ func (s *Manager) BalanceStores() {
 			s.addToDisk(g, destination)
 			if store := getState(g).store; store != nil {
 				store.SealFiles()
+				g.Activate()
 			}
 		}
 	}

@@ -95,12 +95,14 @@ func dropStaleBatches(g *group.Group, coverage *segment.Coverage) {
 func (s *Manager) AcquireStore(g *group.Group) *segment.Store {
 	state := getState(g)
 	state.storeUseCount++
+	g.Activate()
 	return state.store
 }
 
 // ReleaseStore also updates the gaps of an open replica.
 func (s *Manager) ReleaseStore(g *group.Group) {
 	getState(g).storeUseCount--
+	g.Activate()
 	if g.IsClosed {
 		s.CloseUnusedStore(g)
 	} else {
@@ -200,6 +202,9 @@ func (s *Manager) RefreshFromStore(g *group.Group) {
 		return
 	}
 	coverage := state.store.GetCoverage()
+	if coverage != g.GetCoverage() {
+		g.Activate()
+	}
 	hadGap, hadSuspendedRanges := len(g.GetGaps()) > 0, g.GetCoverage().HasSuspendedRanges
 	g.RefreshGaps(coverage)
 	if coverage.HasSkippedFiles && g.IsInStep() {

@@ -1,0 +1,117 @@
+// Package activity decides which replicas are idle, and does for them, once per peer, what their ticks and heartbeats would.
+package activity
+
+import (
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
+	"pacelog/internal/node/process"
+	"pacelog/internal/version"
+)
+
+// One tick activates up to maxActivationCount idle replicas for a common cause. Their elections take some milliseconds together,
+// so the others keep their latency when a node dies. Beyond activeCountTarget, it activates minActivationCount.
+const (
+	minActivationCount = 64
+	maxActivationCount = 512
+	activeCountTarget  = 4096
+)
+
+// Scheduler moves replicas into and out of the active set.
+type Scheduler struct {
+	*process.Context
+	Dependencies
+
+	conditions nodeConditions
+	visitTime  time.Duration // of the last DeactivateReplicas
+}
+
+// nodeConditions is the state of the node on which the deadlines of all idle replicas depend.
+type nodeConditions struct {
+	clusterVersion    version.Cluster
+	settings          controller.Settings
+	catalogGeneration uint64
+	isDiskFull        bool
+}
+
+// Init must precede any other call.
+func (s *Scheduler) Init(context *process.Context, dependencies Dependencies) {
+	s.Context, s.Dependencies = context, dependencies
+}
+
+func (s *Scheduler) getConditions() nodeConditions {
+	return nodeConditions{
+		s.Directory.GetClusterVersion(), s.Metadata.GetCatalog().Settings, s.Metadata.GetCatalogVersion().Generation, s.Disk.IsFull(),
+	}
+}
+
+// ActivateReplicas precedes all periodic work on the replicas.
+func (s *Scheduler) ActivateReplicas() {
+	observed := s.Peers.ListActivePeers()
+	if s.IsDue(peers.SlowHeartbeatInterval, 0) {
+		observed = s.Peers.ListPeers() // a learner that returns may get sparse heartbeats at once
+	}
+	for _, p := range observed {
+		s.observeLink(p)
+	}
+	if conditions := s.getConditions(); conditions != s.conditions {
+		s.conditions = conditions
+		for _, g := range s.Groups.ListGroups() {
+			s.Groups.QueueActivation(g)
+		}
+	}
+	s.Groups.ActivateQueuedGroups(min(max(activeCountTarget-len(s.Groups.ListActiveGroups()), minActivationCount), maxActivationCount))
+	s.Groups.ExpireTimers(maxActivationCount)
+}
+
+// DeactivateReplicas follows all periodic work on the replicas.
+func (s *Scheduler) DeactivateReplicas() {
+	s.visitTime = s.Now()
+	// Only active replicas are synced to release memory, so they must hold most of it.
+	freeBytes := s.Limits.UnsyncedBytes/2 - s.Groups.GetIdleTotals().UnsyncedBytes
+	s.Groups.DeactivateGroups(func(g *group.Group) (time.Duration, group.IdleTotals) {
+		deadline, _ := s.getDeadline(g)
+		if deadline <= s.Now() || g.IsPinOld() {
+			return 0, group.IdleTotals{}
+		}
+		totals := s.computeTotals(g)
+		if totals.UnsyncedBytes > freeBytes {
+			return 0, group.IdleTotals{}
+		}
+		freeBytes -= totals.UnsyncedBytes
+		return deadline, totals
+	})
+}
+
+// getDeadline returns the time before which no periodic work has anything to do for the replica, and who needs it then.
+func (s *Scheduler) getDeadline(g *group.Group) (deadline time.Duration, source any) {
+	if deadline = g.GetTickDeadline(); deadline == 0 {
+		return 0, g.Replica
+	}
+	if g.ID == ids.MetadataGroup || g.Config == nil || len(g.GetGaps()) > 0 || g.NeedsRefresh() || g.GetWaiterCount() > 0 ||
+		g.LedTerm != g.GetLeaderTerm() || g.HasNewMembership() || s.Disk.IsFull() {
+		return 0, g
+	}
+	source = g.Replica
+	for _, component := range s.Components {
+		if next := component.GetIdleDeadline(g); next < deadline {
+			if deadline, source = next, component; deadline <= s.Now() {
+				break
+			}
+		}
+	}
+	return deadline, source
+}
+
+func (s *Scheduler) computeTotals(g *group.Group) group.IdleTotals {
+	totals := group.IdleTotals{
+		UnsyncedBytes: s.Flusher.CountUnsyncedBytes(g), ProducerBytes: g.GetProducerBytes(), ProducerTableBytes: g.GetProducerTableBytes(),
+	}
+	if g.LedTerm != 0 {
+		totals.LeaderCount, totals.LeaderByteRate = 1, int64(g.ByteRate.PerSecond)
+	}
+	return totals
+}
