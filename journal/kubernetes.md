@@ -17,7 +17,9 @@ the chart would drift from the timeouts that journal/client-failover.md measured
 
 **The init job is no hook.** With `--wait`, Helm runs a post-install hook after the pods are ready, and they are not ready before `cluster init`.
 
-**Open.** A decommissioned ID is never reused, and a StatefulSet cannot skip an ordinal, so a release that has shrunk cannot grow.
+**A release shrinks at its low end.** A decommissioned ID is never reused, and a StatefulSet cannot skip an ordinal, so a release that had lost its highest pod could not grow.
+`ordinals.start` makes the IDs a range that only moves up. A second StatefulSet for new IDs would be updated at the same time as the first, and could take a majority down.
+Reusing IDs would weaken every check that relies on a decommissioned node being gone. The price is that the bootstrap ports move with the range.
 
 **Checked once by hand:** with `--resolve-dns` and a DNS server on loopback, HAProxy 2.6 followed a changed address within 1 s, and kept it through 36 s without DNS answers.
 The chart's image is HAProxy 3.2, which was not run.

@@ -7,7 +7,9 @@ image:
   tag: ""
 imagePullSecrets: []
 
-# Decommission the nodes with the highest IDs before you lower it.
+# The nodes have consecutive IDs, and a decommissioned ID is never used again. To shrink, decommission the lowest IDs,
+# then raise firstNodeId and lower nodeCount by their number. To grow, raise nodeCount.
+firstNodeId: 0
 nodeCount: 3
 # The ID that the init job prints. Once it is set, the nodes never found another cluster.
 clusterId: ""

@@ -42,6 +42,7 @@ type manifest struct {
 	Data     map[string]string
 	Spec     struct {
 		Replicas int
+		Ordinals struct{ Start int }
 		Ports    []struct{ Port int }
 		Template struct {
 			Metadata struct{ Annotations map[string]string }
@@ -240,6 +241,50 @@ func TestChartServesBothListenersThroughAHungNodeAndARollingUpdate(t *testing.T)
 	for _, client := range clients {
 		requireRecordCount(t, client, producedCount)
 	}
+}
+
+func TestChartGrowsAfterItHasShrunk(t *testing.T) {
+	n := newNetwork(t, `([\w.-]+\.cluster\.local)`)
+	processes, dataDirectories := map[int]*exec.Cmd{}, map[int]string{}
+	stopPod := func(id int) {
+		require.NoError(t, processes[id].Process.Signal(syscall.SIGTERM))
+		require.NoError(t, processes[id].Wait())
+	}
+	// upgradeRelease starts the new pods, and replaces the others one at a time.
+	upgradeRelease := func(values string) {
+		manifests := renderChart(t, "--set=insecure=true,settings.memory-limit=256MiB,"+values)
+		set, isInstall := &manifests["StatefulSet/log"].Spec, len(processes) == 0
+		nodeSpec := &set.Template.Spec.Containers[0]
+		for id := set.Ordinals.Start + set.Replicas - 1; id >= set.Ordinals.Start; id-- {
+			if processes[id] != nil {
+				stopPod(id)
+			} else {
+				dataDirectories[id] = t.TempDir()
+			}
+			volumes := map[string]string{"data": dataDirectories[id], "config": t.TempDir()}
+			node := nodeSpec.buildContainer(getPodHost(id), map[string]string{"apps.kubernetes.io/pod-index": strconv.Itoa(id)}, volumes)
+			config := n.translate(node, manifests["ConfigMap/log"].Data["pacelog.yaml"])
+			require.NoError(t, os.WriteFile(filepath.Join(volumes["config"], "pacelog.yaml"), []byte(config), 0o644))
+			if processes[id] = n.startContainer(node); !isInstall {
+				nodeSpec.waitForProbes(t, n.getAddress(getPodHost(id)), nil)
+			}
+			require.Equal(t, 19000+id, manifests["Service/log-kafka"].Spec.Ports[id-set.Ordinals.Start].Port)
+		}
+		if isInstall {
+			n.runContainer(manifests["Job/log-init"].Spec.Template.Spec.Containers[0].buildContainer("init", nil, nil))
+		}
+	}
+	runAdminCommand := func(arguments ...string) string {
+		return n.runContainer(container{command: append([]string{"pacelog", "--server=" + getPodHost(1) + ":9480"}, arguments...)})
+	}
+	upgradeRelease("nodeCount=4")
+	runAdminCommand("cluster", "status", "--wait=1m")
+	runAdminCommand("node", "decommission", "0", "--force")
+	stopPod(0)
+	upgradeRelease("firstNodeId=1,nodeCount=3")
+	upgradeRelease("firstNodeId=1,nodeCount=4")
+	runAdminCommand("cluster", "status", "--wait=1m")
+	require.Regexp(t, `(?m)^4 +up\b`, runAdminCommand("node", "list"))
 }
 
 func TestChartPassesLintAndHasTheVersionOfTheRelease(t *testing.T) {

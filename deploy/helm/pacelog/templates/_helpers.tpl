@@ -14,6 +14,15 @@ app.kubernetes.io/component: {{ last . }}
 {{ .Release.Namespace }}.svc.{{ .Values.clusterDomain }}
 {{- end }}
 
+{{/* These two are lists that spaces separate. */}}
+{{- define "pacelog.nodeIds" -}}
+{{ seq (int .Values.firstNodeId) (add .Values.firstNodeId .Values.nodeCount -1 | int) }}
+{{- end }}
+
+{{- define "pacelog.seedIds" -}}
+{{ include "pacelog.nodeIds" . | splitList " " | chunk 3 | first | join " " }}
+{{- end }}
+
 {{/* Takes the root context and a node ID. */}}
 {{- define "pacelog.nodeHost" -}}
 {{- $root := first . -}}
@@ -48,7 +57,7 @@ securityContext:
 {{/* The config file, which is the same on all nodes. The environment adds what differs. */}}
 {{- define "pacelog.config" -}}
 {{- $seeds := list }}
-{{- range until (min 3 .Values.nodeCount | int) }}
+{{- range include "pacelog.seedIds" . | splitList " " }}
 {{- $seeds = append $seeds (printf "%s:9380" (include "pacelog.nodeHost" (list $ .))) }}
 {{- end }}
 {{- $config := dict "data-dir" "/var/lib/pacelog" "seeds" $seeds "log-format" "json" }}

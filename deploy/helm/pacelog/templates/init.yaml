@@ -21,7 +21,7 @@ spec:
             - pacelog
             - cluster
             - init
-            - --server={{ include "pacelog.nodeHost" (list . 0) }}:9480
+            - --server={{ include "pacelog.nodeHost" (list . (int .Values.firstNodeId)) }}:9480
             - --timeout=5m
             {{- if not .Values.insecure }}
             - --tls-dir=/etc/pacelog/admin

@@ -46,6 +46,7 @@ metadata:
 spec:
   serviceName: {{ $name }}-nodes
   replicas: {{ .Values.nodeCount }}
+  ordinals: {start: {{ .Values.firstNodeId }}}
   # No pod is ready without a majority. Updates still replace one pod at a time.
   podManagementPolicy: Parallel
   minReadySeconds: 10

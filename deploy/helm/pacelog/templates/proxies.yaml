@@ -23,7 +23,7 @@ spec:
   {{- end }}
   selector: {{- $labels | nindent 4 }}
   ports:
-    {{- range until (int $.Values.nodeCount) }}
+    {{- range include "pacelog.nodeIds" $ | splitList " " }}
     - {name: node-{{ . }}, port: {{ add $listener.basePort . }}}
     {{- end }}
 ---
@@ -78,7 +78,7 @@ spec:
             - --health-port=8404
             - --threads={{ $.Values.proxy.threadCount }}
             - --resolve-dns
-            {{- range until (int $.Values.nodeCount) }}
+            {{- range include "pacelog.nodeIds" $ | splitList " " }}
             - --backend={{ . }}={{ include "pacelog.nodeHost" (list $ .) }}:{{ $listener.nodePort }}
             {{- end }}
           resources: {{ toJson $.Values.proxy.resources }}
