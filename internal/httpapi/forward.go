@@ -76,6 +76,9 @@ func (d *dispatch) isRepeatable() bool {
 }
 
 func (d *dispatch) shouldRetry(err error) bool {
+	if d.request.isOptimistic {
+		return false
+	}
 	if errors.Is(err, node.ErrOutcomeUnknown) {
 		return d.isRepeatable()
 	}
@@ -145,7 +148,7 @@ func (s *Server) sleep(ctx context.Context, duration time.Duration) bool {
 // chooseNode returns the node that should answer, or ids.NoNode.
 func (s *Server) chooseNode(request *groupRequest) ids.Node {
 	view := s.node.GetGroupView(request.group)
-	if request.consistency != node.Local {
+	if request.consistency != node.Local || request.isOptimistic {
 		return view.Leader
 	}
 	voters := view.Voters

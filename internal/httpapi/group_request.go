@@ -50,6 +50,8 @@ type groupRequest struct {
 	maxBytes    int
 	memory      node.ReadMemory // of a read on this node; not encoded
 	isShareable bool            // see pageLimits; not encoded
+	// isOptimistic makes one attempt of a node.Local read, on the leader. It is not encoded.
+	isOptimistic bool
 }
 
 // groupResponse answers a groupRequest.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"sync"
 	"time"
 
 	"pacelog/internal/auth"
@@ -44,21 +45,35 @@ func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, princip
 	case s.node.GetCatalog().ClusterVersion < version.Cluster5:
 		return newError(errInvalid, "the lookup of a key needs cluster version 5; run 'pacelog cluster finalize-upgrade'")
 	}
-	// A growth that this node has missed would hide the key's newest partition.
-	if topic, failure = s.confirmTopic(r.Context(), topic); failure == nil {
-		topic, failure = s.findExpectedTopic(topic, expectedTopicID)
-	}
-	if failure != nil {
-		return failure
-	}
 	c.memory = s.newExchange(s.config.Memory.Responses, w, c.timeout)
 	c.memory.isMultiplexed = r.ProtoMajor > 1
 	defer c.memory.Release()
-	var found latestRecord
-	if requestedIndex == noPartition {
-		found, failure = c.searchPartitions(r.Context(), topic, key, partitioner)
-	} else if c.target, failure = s.getIndexedPartition(topic, requestedIndex); failure == nil {
-		found, failure = c.readLatestRecord(r.Context(), key)
+	searchTopic := func() (latestRecord, *apiError) {
+		if requestedIndex == noPartition {
+			return c.searchPartitions(r.Context(), topic, key, partitioner)
+		}
+		var failure *apiError
+		if c.target, failure = s.getIndexedPartition(topic, requestedIndex); failure != nil {
+			return latestRecord{}, failure
+		}
+		return c.readLatestRecord(r.Context(), key)
+	}
+	// A growth that this node has missed would hide the key's newest partition. That is rare, so the search does not wait for the check.
+	var confirmed *controller.Topic
+	var topicFailure *apiError
+	var confirmation sync.WaitGroup
+	confirmation.Go(func() {
+		if confirmed, topicFailure = s.confirmTopic(r.Context(), topic); topicFailure == nil {
+			confirmed, topicFailure = s.findExpectedTopic(confirmed, expectedTopicID)
+		}
+	})
+	found, failure := searchTopic()
+	if confirmation.Wait(); topicFailure != nil {
+		return topicFailure
+	}
+	if confirmed.ID != topic.ID || len(confirmed.Groups) != len(topic.Groups) {
+		topic = confirmed
+		found, failure = searchTopic()
 	}
 	if failure := cmp.Or(failure, recheckRight(principal, auth.Consume, topic.Name)); failure != nil {
 		return failure
@@ -111,7 +126,8 @@ type latestRecord struct {
 func (c *cursor) readLatestRecord(ctx context.Context, key []byte) (found latestRecord, failure *apiError) {
 	// Compaction or retention can remove the record between the lookup and the read. If the next lookup has no newer one,
 	// the key is gone.
-	for removedOffset, deadline := int64(noKeyOffset), time.Now().Add(c.timeout); ; {
+	removedOffset, deadline := int64(noKeyOffset), time.Now().Add(c.timeout)
+	for isFirst := true; ; isFirst = false {
 		if failure := c.memory.reserveBytes(0); failure != nil {
 			return latestRecord{}, failure
 		}
@@ -121,13 +137,17 @@ func (c *cursor) readLatestRecord(ctx context.Context, key []byte) (found latest
 			return latestRecord{keyState: keyState{mayHaveRemoved: mayHaveRemoved}}, failure
 		}
 		isRead, hasOtherKey := false, false
-		c.nextOffset = response.offset
-		found.body, _, failure = c.readPage(ctx, `{"record":`, pageLimits{maxRecords: 1, maxBytes: 1}, func(buffer []byte, record *batch.Record) []byte {
+		// Within the lookup's term the offset names one record, so the first read does not confirm the leader again.
+		c.isOptimistic, c.nextOffset = isFirst, response.offset
+		var label pageLabel
+		found.body, label, failure = c.readPage(ctx, `{"record":`, pageLimits{maxRecords: 1, maxBytes: 1}, func(buffer []byte, record *batch.Record) []byte {
 			isRead, hasOtherKey, found.isTombstone = record.Offset == response.offset, !bytes.Equal(record.Key, key), record.Value == nil
 			found.keyState = keyState{hasRecord: true, timestampMillis: record.Timestamp}
 			return appendRecordJSON(buffer, record, c.forceBase64)
 		})
+		c.isOptimistic = false
 		switch {
+		case isFirst && (failure != nil || !isRead || label.Term != response.position.Term || label.Node != response.node):
 		case failure != nil && failure.kind != errOffsetOutOfRange:
 			return latestRecord{}, failure
 		case isRead && hasOtherKey:

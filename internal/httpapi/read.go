@@ -53,6 +53,7 @@ type cursor struct {
 	// eventIDSuffix follows the offset in a tail's event IDs.
 	eventIDSuffix string
 	isUncommitted bool // includes open and aborted transactions
+	isOptimistic  bool // as in groupRequest
 }
 
 func (c *cursor) getReadKind() requestKind {
@@ -134,6 +135,9 @@ func (s *Server) newCursor(w http.ResponseWriter, r *http.Request, principal *au
 
 func (c *cursor) runRequest(ctx context.Context, request groupRequest) (groupResponse, *apiError) {
 	request.consistency, request.memory = c.consistency, c.memory
+	if c.isOptimistic {
+		request.consistency, request.isOptimistic = node.Local, true
+	}
 	response, failure := c.server.runDispatch(ctx, &dispatch{request: request, target: c.target, timeout: c.timeout, minLogEnd: c.minLogEnd, memory: c.memory})
 	if failure == nil && c.needsConfirmation {
 		topic, unconfirmed := c.server.confirmTopic(ctx, c.target.topic)
