@@ -130,6 +130,7 @@ so it was also run with 1 ms. Its JVMs may still have been compiling after 24 s 
 
 A lone transaction takes 2.2 to 2.5 ms, of which the commit request is 0.7 to 0.9: the three commits in sequence are the limit.
 
-A plain append gains only tests of one attribute bit.
+A plain append gains only tests of one attribute bit. The commit that added transactions (4e45e3c6) and its parent ran alternately under `pacelog bench --rate 40000` with 30 groups,
+on 3 nodes of 2 reserved cores with their data in memory. The nodes took 76.2, 76.3 and 74.7 µs of CPU for each append before, and 77.7, 75.2 and 72.0 after. The p50 was 2.4 to 2.5 ms before, and 2.3 to 2.6 after.
 
 Flink 2.2.1 with its Kafka connector 5.0.0 wrote each of 10,000 records once across three task failures, with both of its strategies for naming transactions.

@@ -27,6 +27,9 @@ func (r *restoration) restoreTopic(ctx context.Context, options RestoreOptions) 
 		return nil, err
 	}
 	step := &controller.RestoreTopic{Name: cmp.Or(options.NewName, source.Name), Source: source, ReplicaCount: options.ReplicaCount, SetConfig: options.TopicConfig}
+	for _, id := range source.Groups {
+		step.EndOffsets = append(step.EndOffsets, r.manifest.Groups[id].Offsets.End)
+	}
 	placement, err := r.runStep(ctx, controller.RestoreStep{Topic: step})
 	if err != nil {
 		return nil, err

@@ -93,6 +93,8 @@ type Topic struct {
 	Deletion *TopicDeletion `json:"deletion,omitempty"`
 	// Restore is set if the topic was restored into a running cluster.
 	Restore *TopicRestore `json:"restore,omitempty"`
+	// InheritedEnds holds, by partition, the offset below which the records were restored from a topic of another name.
+	InheritedEnds []int64 `json:"inherited_ends,omitempty"`
 	// Generations holds raft.GetGeneration of the groups that were recovered at version.Cluster4. It is only read.
 	Generations map[ids.Group]uint64 `json:"generations,omitempty"`
 }

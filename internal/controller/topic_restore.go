@@ -21,6 +21,8 @@ type RestoreTopic struct {
 	Name     string `json:"name"`
 	Source   Topic  `json:"source"`
 	IsFinish bool   `json:"is_finish,omitempty"`
+	// EndOffsets holds the end of each partition in the backup.
+	EndOffsets []int64 `json:"end_offsets,omitempty"`
 	// ReplicaCount and SetConfig are as in BeginRestore.
 	ReplicaCount int               `json:"replica_count"`
 	SetConfig    map[string]string `json:"set_config"`
@@ -29,6 +31,16 @@ type RestoreTopic struct {
 // IsRestoredGroup reports whether the group's initial voters start from a snapshot. None of them may create an empty replica.
 func (c *Catalog) IsRestoredGroup(id ids.Group) bool {
 	return c.Restore.HasGroup(id) || c.Groups[id] != nil && c.Groups[id].IsRestored
+}
+
+// GetInheritedEnd returns the group's entry of Topic.InheritedEnds, or 0.
+func (c *Catalog) GetInheritedEnd(id ids.Group) int64 {
+	if group := c.Groups[id]; group != nil && group.IsRestored {
+		if topic := c.Topics[group.Topic]; topic != nil && int(group.Partition) < len(topic.InheritedEnds) {
+			return topic.InheritedEnds[group.Partition]
+		}
+	}
+	return 0
 }
 
 // GetRestoringBackup returns the ID of the backup from which the group is being restored now, or "".
@@ -89,6 +101,9 @@ func planRestoreTopic(catalog *Catalog, view View, backupID string, step *Restor
 	}
 	topic.Name, topic.Config.IsSealed = step.Name+restoringNameSuffix, true
 	topic.Restore, topic.PreviousGroupCounts = &TopicRestore{backupID, source.ID}, source.PreviousGroupCounts
+	if topic.InheritedEnds = source.InheritedEnds; step.Name != step.Source.Name {
+		topic.InheritedEnds = step.EndOffsets
+	}
 	records, err := l.addGroups(topic, len(source.Groups), nil)
 	return append(records, newTopicRecord(topic)), err
 }

@@ -43,6 +43,8 @@ type Proposal struct {
 	GroupCount  int // as in NamedProducer, if Named is nil
 	// AllowsForgetting lets a Kafka producer write although its state may have been dropped, so that a retry can be duplicated.
 	AllowsForgetting bool
+	// InheritedEnd is the offset below which the batches were written to a topic of another name.
+	InheritedEnd int64
 	// MayResume lets a Kafka producer that may have expired continue at any sequence.
 	MayResume bool
 	// IsResend means that a Kafka client has returned to this sequence after a refusal on the same connection, so
@@ -206,6 +208,12 @@ func (r *Replica) checkSequence(known *producer, p *Proposal, incoming *producer
 	case r.isReleasedTo(known, incoming.owner):
 		if err := r.checkReleasedName(known, incoming, p.Named.RecreatedUser); err != nil {
 			return &Outcome{Err: err}
+		}
+		return nil
+	case known != nil && known.getLastOffset() < p.InheritedEnd && !incoming.isNamed() && known.isOwnedBy(incoming.owner) && incoming.epoch == known.epoch:
+		// A Kafka client has separate sequences for each name, so this batch is no retry of a stored one.
+		if incoming.sequence != 0 && !r.maySkipSequences(p, incoming.key.id) {
+			return &Outcome{Err: ErrSequenceGap}
 		}
 		return nil
 	case known != nil:

@@ -99,6 +99,21 @@ func (h *testHost) appendKafka(producerID int64, epoch int16, sequence int32, re
 	return h.append(Proposal{Batch: buildBatch(producerID, epoch, sequence, recordCount), MayResume: true})
 }
 
+func TestInheritedProducerStartsAtSequenceZero(t *testing.T) {
+	const inheritedCount = 7
+	h := newLeader(t)
+	for sequence := range int32(inheritedCount) {
+		require.NoError(t, h.appendKafka(7, 0, sequence, 1).Err)
+	}
+	appendToCopy := func(sequence int32, recordCount int) Outcome {
+		return h.append(Proposal{Batch: buildBatch(7, 0, sequence, recordCount), InheritedEnd: inheritedCount})
+	}
+	require.Equal(t, Outcome{Err: ErrSequenceGap}, appendToCopy(inheritedCount, 1), "it has overtaken the first batch")
+	require.Equal(t, Outcome{BaseOffset: inheritedCount}, appendToCopy(0, inheritedCount))
+	require.Equal(t, Outcome{BaseOffset: inheritedCount, IsDuplicate: true}, appendToCopy(0, inheritedCount))
+	require.Equal(t, Outcome{BaseOffset: 2 * inheritedCount}, appendToCopy(inheritedCount, 1))
+}
+
 func TestKafkaSequences(t *testing.T) {
 	h := newLeader(t)
 	require.Equal(t, Outcome{Err: ErrSequenceGap}, h.appendKafka(7, 0, 2, 2), "a new producer starts at 0")

@@ -29,6 +29,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [Offsets from an old backup expire at once](bug-restored-offsets-expire.md)
 - [Restored offsets were refused while release 0.3.0 led a group](bug-restored-offsets-in-mixed-cluster.md)
 - [Restored tombstones displaced live keys](bug-restored-tombstones-count.md)
+- [A restored copy had the sequences of its original](bug-restored-copy-has-the-sequences-of-its-original.md)
 - [A restore deleted the records that a lost setting protected](bug-restore-drops-lost-setting.md)
 - [A new backup silently lacked forgotten groups](bug-backup-omits-forgotten-groups.md)
 - [Each backup copied a full leader's group again](bug-backup-recopies-gap.md)

@@ -231,6 +231,9 @@ func (r *Request) buildProposal() replica.Proposal {
 		AllowsForgetting: r.service.Metadata.GetCatalog().Settings.ForgetsProducers,
 		Deadline:         r.arrivalTime + r.Timeout, Completer: (*appendCompleter)(r), SkippedSequence: r.SkippedSequence,
 	}
+	if r.group.GetState().LastRecovery.Offset > 0 { // a restore counts as a recovery
+		proposal.InheritedEnd = r.service.Metadata.GetCatalog().GetInheritedEnd(r.Group)
+	}
 	if r.comparison != nil {
 		proposal.Comparison = *r.comparison
 	}
