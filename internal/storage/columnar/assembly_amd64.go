@@ -12,3 +12,22 @@ var canRunAssembly = cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasBMI2
 //
 //go:noescape
 func followKnownEdges(e *encoder, current *field, position, end int) (stopField *field, stopPosition int)
+
+// writeEdges does the steps of writeDocument from field at position, until it has written the literal of an edge
+// whose target stopField is nil or has a value that it cannot write. For a string, it has then taken reference. After
+// an inconsistency, d.edgeBudget is negative.
+//
+//go:noescape
+func writeEdges(d *decoder, field *decodedField, position int) (stopField *decodedField, stopPosition int, reference uint64)
+
+// digitVectors are the operands with which writeEdges divides by 10,000, 100 and 10, and then the digit zero.
+var digitVectors = func() (vectors [7][4]uint64) {
+	const every16Bits = 0x0001000100010001
+	for index, lane := range [...]uint64{109951163, 10000, 5243 * every16Bits, 100 * every16Bits, 6554 * every16Bits, 10 * every16Bits, '0' * everyByte} {
+		vectors[index] = [4]uint64{lane, lane, lane, lane}
+	}
+	return vectors
+}()
+
+// hexDigits has the digits of kindLowerHex and kindUpperHex.
+var hexDigits = [32]byte([]byte("0123456789abcdef0123456789ABCDEF"))

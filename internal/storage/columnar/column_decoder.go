@@ -1,16 +1,12 @@
 package columnar
 
-// column returns decoded values in order, and zeros after the last. The checksum of the output reveals the latter.
-type column struct {
+// cursor returns values in order, and zeros after the last. The checksum of the output reveals the latter.
+type cursor struct {
 	values []uint64
 	index  int
-	// With predictContext, values are differences or codes, because contexts are known only as records are written.
-	contexts []uint64 // for each context, whether it has occurred and its last value
-	firsts   []uint64
-	newIndex uint64 // the reference that codeNew stands for
 }
 
-func (c *column) takeValue() uint64 {
+func (c *cursor) takeValue() uint64 {
 	if uint(c.index) >= uint(len(c.values)) {
 		return 0
 	}
@@ -18,11 +14,13 @@ func (c *column) takeValue() uint64 {
 	return c.values[c.index-1]
 }
 
-func (c *column) takeFirst() (value uint64) {
-	if len(c.firsts) > 0 {
-		value, c.firsts = c.firsts[0], c.firsts[1:]
-	}
-	return value
+// column holds decoded values. With predictContext, they are differences or codes, because contexts are known only as
+// records are written.
+type column struct {
+	cursor            // first, for the assembly
+	contexts []uint64 // for each context, whether it has occurred and its last value
+	firsts   cursor
+	newIndex uint64 // the reference that codeNew stands for
 }
 
 func (c *column) takeNumber(context int) uint64 {
@@ -31,7 +29,7 @@ func (c *column) takeNumber(context int) uint64 {
 	}
 	state := c.contexts[2*context : 2*context+2]
 	if state[0] == 0 {
-		state[0], state[1] = 1, c.takeFirst()
+		state[0], state[1] = 1, c.firsts.takeValue()
 	} else {
 		state[1] += c.takeValue()
 	}
@@ -45,7 +43,7 @@ func (c *column) takeReference(context int) uint64 {
 	state := c.contexts[2*context : 2*context+2]
 	var code uint64
 	if state[0] == 0 {
-		state[0], code = 1, c.takeFirst()
+		state[0], code = 1, c.firsts.takeValue()
 	} else {
 		code = c.takeValue()
 	}
@@ -93,12 +91,12 @@ func (d *columnDecoder) startColumn() (column, predictor) {
 	}
 	selected := d.readPredictor()
 	if selected != predictContext {
-		return column{values: values}, selected
+		return column{cursor: cursor{values: values}}, selected
 	}
 	firstCount := min(d.contextCount-d.readCount(d.contextCount), len(values))
 	contexts := d.allocateValues(2 * d.contextCount)
 	clear(contexts)
-	return column{values: values[firstCount:], firsts: values[:firstCount], contexts: contexts}, selected
+	return column{cursor: cursor{values: values[firstCount:]}, firsts: cursor{values: values[:firstCount]}, contexts: contexts}, selected
 }
 
 func (d *columnDecoder) readPredictor() predictor { return predictor(d.readBits(predictorBits)) }
@@ -107,7 +105,7 @@ func (d *columnDecoder) readNumbers() column {
 	result, selected := d.startColumn()
 	switch selected {
 	case predictContext:
-		d.readPlainNumbers(result.firsts, d.readPredictor())
+		d.readPlainNumbers(result.firsts.values, d.readPredictor())
 		d.readSequence(result.values)
 	case predictDictionary:
 		distinct := d.allocateValues(d.readCount(len(result.values)))
@@ -142,7 +140,7 @@ func (d *columnDecoder) readPlainNumbers(values []uint64, selected predictor) {
 func (d *columnDecoder) readReferences() column {
 	result, selected := d.startColumn()
 	if selected == predictContext {
-		d.readSequence(result.firsts)
+		d.readSequence(result.firsts.values)
 		d.readSequence(result.values)
 	} else if len(result.values) > 0 {
 		d.readPlainReferences(result.values, selected)

@@ -44,6 +44,9 @@ func checkRoundTrip(t require.TestingT, raw []byte) (encoded []byte) {
 	body, err := portable.appendBody([]byte(prefix), len(raw))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(body, encoded[:len(encoded)-checksumBytes]), "the encoding differs without assembly")
+	output, portableDecoder := make([]byte, len(raw)+SlackBytes), new(decoder)
+	require.NoError(t, portableDecoder.decode(output, body[len(prefix):]))
+	require.True(t, bytes.Equal(raw, output[:len(raw)]), "the output differs without assembly")
 	portable.reset()
 	portableEncoders.Put(portable)
 	return encoded[len(prefix):]

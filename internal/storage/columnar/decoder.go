@@ -48,6 +48,7 @@ type decoder struct {
 	depth      int
 	edgeBudget int // edges need not produce output, so limit alone does not end a cycle
 
+	usesAssembly bool
 	textBuffer   []byte
 	stringBuffer []byte // the strings that were written as documents
 }

@@ -13,26 +13,36 @@ func (d *decoder) writeDocument(field *decodedField, position int) int {
 	}
 	output := d.output
 	for {
-		choice := uint64(0)
-		if len(field.edges) > 1 {
-			if field.leadingCount--; field.leadingCount < 0 {
-				choice = field.choices.takeReference(d.context)
+		var reference uint64
+		if d.usesAssembly {
+			if field, position, reference = writeEdges(d, field, position); d.edgeBudget < 0 {
+				return d.fail()
+			}
+		} else {
+			choice := uint64(0)
+			if len(field.edges) > 1 {
+				if field.leadingCount--; field.leadingCount < 0 {
+					choice = field.choices.takeReference(d.context)
+				}
+			}
+			if d.edgeBudget--; d.edgeBudget < 0 || choice >= uint64(len(field.edges)) {
+				return d.fail()
+			}
+			edge := &field.edges[choice]
+			if position+len(edge.literal) > d.limit {
+				return d.fail()
+			}
+			if len(edge.literal) <= shortBytes {
+				copyShort(output[position:position+shortBytes], edge.short[:])
+			} else {
+				copy(output[position:], edge.literal)
+			}
+			position += len(edge.literal)
+			if field = edge.target; field != nil && field.kind == kindString {
+				reference = field.values.takeReference(d.context)
 			}
 		}
-		if d.edgeBudget--; d.edgeBudget < 0 || choice >= uint64(len(field.edges)) {
-			return d.fail()
-		}
-		edge := &field.edges[choice]
-		if position+len(edge.literal) > d.limit {
-			return d.fail()
-		}
-		if len(edge.literal) <= shortBytes {
-			copyShort(output[position:position+shortBytes], edge.short[:])
-		} else {
-			copy(output[position:], edge.literal)
-		}
-		position += len(edge.literal)
-		if field = edge.target; field == nil {
+		if field == nil {
 			d.depth--
 			return position
 		}
@@ -55,7 +65,7 @@ func (d *decoder) writeDocument(field *decodedField, position int) int {
 				position += formatDecimal(getWindow(output, position), value, uint(scale), uint(minScale))
 			}
 		case kindString:
-			position, _ = d.writeString(field, position)
+			position = d.writeReference(field, position, reference)
 		case kindVarint:
 			position += binary.PutUvarint(output[position:], field.values.takeNumber(d.context))
 		case kindNested:
@@ -123,23 +133,27 @@ func (d *decoder) writeBytes(position int, data []byte) int {
 // writeString also returns the index of the string among those of field.
 func (d *decoder) writeString(field *decodedField, position int) (end, index int) {
 	reference := field.values.takeReference(d.context)
+	return d.writeReference(field, position, reference), int(min(reference, uint64(len(field.strings))))
+}
+
+func (d *decoder) writeReference(field *decodedField, position int, reference uint64) (end int) {
 	switch {
 	case reference < uint64(len(field.strings)):
-		return d.writeBytes(position, field.strings[reference]), int(reference)
+		return d.writeBytes(position, field.strings[reference])
 	case reference > uint64(len(field.strings)):
-		return d.fail(), 0
+		return d.fail()
 	case field.child == nil || len(field.strings) < field.plainCount:
 		field.strings = append(field.strings, takeString(&d.text))
-		return d.writeBytes(position, field.strings[reference]), int(reference)
+		return d.writeBytes(position, field.strings[reference])
 	}
 	if end = d.writeDocument(field.child, position); d.hasFailed || len(d.stringBuffer) > d.limit {
-		return d.fail(), 0
+		return d.fail()
 	}
 	// The output is no stable source, because writePrefix moves it.
 	start := len(d.stringBuffer)
 	d.stringBuffer = append(d.stringBuffer, d.output[position:end]...)
 	field.strings = append(field.strings, d.stringBuffer[start:])
-	return end, int(reference)
+	return end
 }
 
 // takeString is r.GetBytes with the capacity that writeBytes can use.
