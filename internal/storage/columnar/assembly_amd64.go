@@ -20,6 +20,31 @@ func followKnownEdges(e *encoder, current *field, position, end int) (stopField 
 //go:noescape
 func writeEdges(d *decoder, field *decodedField, position int) (stopField *decodedField, stopPosition int, reference uint64)
 
+// findVectorBounds is findBounds for at least vectorValueCount values.
+//
+//go:noescape
+func findVectorBounds(values []uint64) (lowest, highest uint64)
+
+// subtractVectors is computeResiduals for at least vectorValueCount values and the multiplier 1.
+//
+//go:noescape
+func subtractVectors(residuals, values []uint64, base uint64, isSigned bool) (union uint64)
+
+// countSymbols is the first loop of buildDistribution. values is not empty.
+//
+//go:noescape
+func countSymbols(symbols []uint8, values []uint64, precision uint, histograms *[2][symbolCount]int32)
+
+// writeNarrowSymbols is the loop of writeSymbols, for values of at most maxNarrowWidth bits. values is not empty.
+//
+//go:noescape
+func writeNarrowSymbols(e *entropyEncoder, w *bitWriter, values []uint64, initial uint32) (state uint32)
+
+// readNarrowValues is the loop of readValues, for the same values.
+//
+//go:noescape
+func readNarrowValues(d *entropyDecoder, data []byte, values []uint64, start, end uint, state uint64) (position uint)
+
 // digitVectors are the operands with which writeEdges divides by 10,000, 100 and 10, and then the digit zero.
 var digitVectors = func() (vectors [7][4]uint64) {
 	const every16Bits = 0x0001000100010001

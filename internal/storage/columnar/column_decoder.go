@@ -59,7 +59,7 @@ func (c *column) takeReference(context int) uint64 {
 // columnDecoder reads what a columnEncoder wrote. Inconsistent input sets hasFailed.
 type columnDecoder struct {
 	bitReader
-	entropy      entropyDecoder
+	entropyDecoder
 	contextCount int
 	lastCount    int
 	valueBudget  int // how many more values may be allocated

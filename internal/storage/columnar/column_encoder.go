@@ -37,7 +37,7 @@ type sample struct {
 // columnEncoder writes columns to one bit stream.
 type columnEncoder struct {
 	bitWriter
-	entropy      entropyEncoder
+	entropyEncoder
 	contextCount int
 	lastCount    int // the length of the previous column
 	valueCount   int // what the decoder will allocate

@@ -79,6 +79,7 @@ func TestColumnsRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		writer := columnEncoder{contextCount: 1 + random.IntN(9)}
+		writer.usesAssembly = canRunAssembly && random.IntN(2) == 0
 		numbers := make([]sample, random.IntN(2<<random.IntN(12)))
 		references, indexes := slices.Clone(numbers), map[uint64]uint64{}
 		shift, spread, multiplier := random.IntN(65), 1+random.IntN(64), pickOne(random, 1, 1000, random.Uint64())
@@ -98,6 +99,7 @@ func TestColumnsRoundTrip(t *testing.T) {
 		writer.writeNumbers(numbers)
 		writer.writeReferences(references)
 		reader := columnDecoder{contextCount: writer.contextCount, valueBudget: writer.valueCount}
+		reader.usesAssembly = canRunAssembly && random.IntN(2) == 0
 		reader.setInput(writer.getBytes())
 		numberColumn, referenceColumn := reader.readNumbers(), reader.readReferences()
 		require.False(t, reader.hasFailed)

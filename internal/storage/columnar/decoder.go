@@ -48,9 +48,14 @@ type decoder struct {
 	depth      int
 	edgeBudget int // edges need not produce output, so limit alone does not end a cycle
 
-	usesAssembly bool
 	textBuffer   []byte
 	stringBuffer []byte // the strings that were written as documents
+}
+
+func newDecoder() *decoder {
+	d := new(decoder)
+	d.usesAssembly = canRunAssembly
+	return d
 }
 
 // reset drops the references to input and output, and returns the number of elements whose capacity remains.

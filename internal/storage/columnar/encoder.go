@@ -103,8 +103,6 @@ type encoder struct {
 	predictor  headerPredictor
 	context    uint16
 
-	usesAssembly bool
-
 	records    []parsedRecord // of the current batch
 	headers    []span         // their keys and values
 	parts      []patternPart
@@ -119,7 +117,11 @@ type encoder struct {
 	body         []byte
 }
 
-func newEncoder() *encoder { return &encoder{inference: newInference(), usesAssembly: canRunAssembly} }
+func newEncoder() *encoder {
+	e := &encoder{inference: newInference()}
+	e.usesAssembly = canRunAssembly
+	return e
+}
 
 // reset drops the references to the input, and returns the number of samples whose capacity remains.
 func (e *encoder) reset() (capacity int) {

@@ -15,7 +15,9 @@ const (
 	symbolCount  = 256
 	// maxExactBits is the width up to which each value has a symbol of its own.
 	maxExactBits = 5
-	costScale    = 256 // estimated sizes are in bits times this
+	// maxNarrowWidth is the width up to which the bits of a value and of its state fit one load or store.
+	maxNarrowWidth = maxNarrowBits - maxTableLog
+	costScale      = 256 // estimated sizes are in bits times this
 )
 
 var scaledLog2 = func() (table [maxTableSize + 1]int) {
@@ -77,6 +79,7 @@ type entropyEncoder struct {
 	valueSymbols []uint8
 	encodings    [symbolCount]symbolEncoding
 	nextStates   [maxTableSize]uint16
+	usesAssembly bool
 }
 
 // buildDistribution prepares writeValues for values of at most width bits, and returns about how many bits it takes.
@@ -86,10 +89,14 @@ func (e *entropyEncoder) buildDistribution(values []uint64, width uint) int {
 	// Two histograms halve the chain of dependent increments in a run of one symbol.
 	var histograms [2][symbolCount]int32
 	valueSymbols := e.valueSymbols[:len(values)]
-	for index, value := range values {
-		symbol := getSymbol(value, precision)
-		valueSymbols[index] = symbol
-		histograms[index&1][symbol]++
+	if e.usesAssembly {
+		countSymbols(valueSymbols, values, precision, &histograms)
+	} else {
+		for index, value := range values {
+			symbol := getSymbol(value, precision)
+			valueSymbols[index] = symbol
+			histograms[index&1][symbol]++
+		}
 	}
 	counts, usedCount := &histograms[0], uint64(0)
 	e.precision, e.first = precision, symbolCount
@@ -171,19 +178,21 @@ func (e *entropyEncoder) writeValues(w *bitWriter, values []uint64, width uint) 
 	lengthPosition := w.getPosition()
 	w.putBits(0, getLengthBits(len(values), width))
 	start := w.getPosition()
-	state := e.writeSymbols(w, values)
+	state := e.writeSymbols(w, values, width)
 	w.patchBits(lengthPosition, uint64(w.getPosition()-start))
 	w.putBits(uint64(state), e.tableLog)
 }
 
-func (e *entropyEncoder) writeSymbols(w *bitWriter, values []uint64) (state uint32) {
+func (e *entropyEncoder) writeSymbols(w *bitWriter, values []uint64, width uint) (state uint32) {
 	w.reserve(10 * len(values))
+	if state = 1 << e.tableLog; e.usesAssembly && width <= maxNarrowWidth {
+		return writeNarrowSymbols(e, w, values, state)
+	}
 	buffer, cursor, valueSymbols := w.buffer, w.cursor, e.valueSymbols[:len(values)]
-	state = 1 << e.tableLog
 	for index, value := range values {
 		encoding := &e.encodings[valueSymbols[index]]
 		stateBits, extraBits := uint((state+encoding.widthBias)>>16)&15, uint(encoding.extraBits)
-		if extraBits > maxNarrowBits-maxTableLog {
+		if extraBits > maxNarrowWidth {
 			cursor = cursor.put(buffer, value&getMask(32), 32)
 			value, extraBits = value>>32, extraBits-32
 		}
@@ -196,14 +205,15 @@ func (e *entropyEncoder) writeSymbols(w *bitWriter, values []uint64) (state uint
 }
 
 type stateDecoding struct {
-	lowest, extraMask    uint64
-	nextState, stateMask uint16
-	stateBits, totalBits uint8
+	lowest, extraMask     uint64
+	nextState, stateMask  uint16
+	stateShift, totalBits uint8
 }
 
 type entropyDecoder struct {
 	distribution
-	states [maxTableSize]stateDecoding
+	states       [maxTableSize]stateDecoding
+	usesAssembly bool
 }
 
 func (d *entropyDecoder) readDistribution(r *bitReader) bool {
@@ -229,11 +239,11 @@ func (d *entropyDecoder) buildTable() {
 		decoding := &d.states[state]
 		decoding.lowest, decoding.extraMask = lowest, getMask(extraBits&63)
 		decoding.nextState, decoding.stateMask = rank<<stateBits-size, uint16(getMask(stateBits))
-		decoding.stateBits, decoding.totalBits = uint8(stateBits), uint8(stateBits+extraBits&63)
+		decoding.stateShift, decoding.totalBits = uint8(-stateBits&63), uint8(stateBits+extraBits&63)
 	}
 }
 
-// readValues fills values from the last to the first, and reports whether the input was consistent.
+// readValues fills values, which is not empty, from the last to the first, and reports whether the input was consistent.
 func (d *entropyDecoder) readValues(r *bitReader, values []uint64, width uint) bool {
 	d.precision = getPrecision(len(values), width)
 	if !d.readDistribution(r) {
@@ -245,11 +255,14 @@ func (d *entropyDecoder) readValues(r *bitReader, values []uint64, width uint) b
 	r.skipBits(codedBits)
 	position := r.position
 	state := r.readBits(d.tableLog)
+	if d.usesAssembly && width <= maxNarrowWidth {
+		return readNarrowValues(d, data, values, start, position, state) == start
+	}
 	for index := len(values) - 1; index >= 0 && position >= start; index-- {
 		decoding := &d.states[state%maxTableSize]
 		end := (position + 7) >> 3
 		window := binary.LittleEndian.Uint64(data[end-8:end:end]) << (-position & 7)
-		state = uint64(decoding.nextState + uint16(window>>(-decoding.stateBits&63))&decoding.stateMask)
+		state = uint64(decoding.nextState + uint16(window>>(decoding.stateShift&63))&decoding.stateMask)
 		position -= uint(decoding.totalBits)
 		extra := window >> (-decoding.totalBits & 63)
 		if decoding.totalBits > maxNarrowBits {

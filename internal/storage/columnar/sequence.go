@@ -8,6 +8,8 @@ const (
 	// estimateCount is about how many values an estimate inspects.
 	estimateCount   = 32
 	minEntropyCount = 16
+	// vectorValueCount values fill an AVX2 register.
+	vectorValueCount = 4
 )
 
 // getStride returns the distance between inspected values. It is odd, so that alternating values are both seen.
@@ -17,7 +19,7 @@ func (e *columnEncoder) writeSequence(values []uint64) {
 	if len(values) == 0 {
 		return
 	}
-	lowest, highest := findBounds(values)
+	lowest, highest := e.findBounds(values)
 	if lowest == highest {
 		e.putNumber(encodeZigzag(lowest))
 		e.putGamma(0)
@@ -25,16 +27,15 @@ func (e *columnEncoder) writeSequence(values []uint64) {
 	}
 	base := selectBase(values, lowest, highest)
 	multiplier := findCommonDivisor(values, lowest, highest)
-	e.residuals = resize(e.residuals, len(values))
-	width := computeResiduals(e.residuals, values, base, multiplier, base != lowest)
+	width := e.computeResiduals(values, base, multiplier, base != lowest)
 	e.putNumber(encodeZigzag(base))
 	e.putGamma(uint64(width))
 	e.putNumber(multiplier - 1)
 	e.putBits(min(base-lowest, 1), 1)
 	// Packed bits take a third of the time, so entropy coding must save a quarter of a bit per value.
-	if len(values) >= minEntropyCount && e.entropy.buildDistribution(e.residuals, width) < len(values)*int(4*width-1)/4 {
+	if len(values) >= minEntropyCount && e.buildDistribution(e.residuals, width) < len(values)*int(4*width-1)/4 {
 		e.putBits(1, 1)
-		e.entropy.writeValues(&e.bitWriter, e.residuals, width)
+		e.writeValues(&e.bitWriter, e.residuals, width)
 		return
 	}
 	e.putBits(0, 1)
@@ -42,7 +43,10 @@ func (e *columnEncoder) writeSequence(values []uint64) {
 }
 
 // findBounds compares values as signed integers.
-func findBounds(values []uint64) (lowest, highest uint64) {
+func (e *columnEncoder) findBounds(values []uint64) (lowest, highest uint64) {
+	if e.usesAssembly && len(values) >= vectorValueCount {
+		return findVectorBounds(values)
+	}
 	low, high := int64(values[0]), int64(values[0])
 	for _, value := range values {
 		low, high = min(low, int64(value)), max(high, int64(value))
@@ -84,10 +88,13 @@ func findCommonDivisor(values []uint64, lowest, highest uint64) uint64 {
 	return divisor
 }
 
-// computeResiduals returns the width of the largest residual.
-func computeResiduals(residuals, values []uint64, base, multiplier uint64, isSigned bool) uint {
-	union := uint64(0)
-	residuals = residuals[:len(values)]
+// computeResiduals sets e.residuals, and returns the width of the largest.
+func (e *columnEncoder) computeResiduals(values []uint64, base, multiplier uint64, isSigned bool) uint {
+	e.residuals = resize(e.residuals, len(values))
+	residuals, union := e.residuals[:len(values)], uint64(0)
+	if e.usesAssembly && len(values) >= vectorValueCount && multiplier == 1 {
+		return getWidth(subtractVectors(residuals, values, base, isSigned))
+	}
 	for index, value := range values {
 		residual := value - base
 		if multiplier > 1 {
@@ -147,7 +154,7 @@ func (d *columnDecoder) readSequence(values []uint64) {
 	multiplier, isSigned := d.readNumber()+1, d.readBits(1) == 1
 	if d.readBits(1) == 0 {
 		d.readPacked(values, width)
-	} else if !d.entropy.readValues(&d.bitReader, values, width) {
+	} else if !d.readValues(&d.bitReader, values, width) {
 		d.hasFailed = true
 	}
 	if isSigned {
