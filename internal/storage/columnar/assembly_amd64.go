@@ -46,6 +46,8 @@ func writeNarrowSymbols(e *entropyEncoder, w *bitWriter, values []uint64, initia
 func readNarrowValues(d *entropyDecoder, data []byte, values []uint64, start, end uint, state uint64) (position uint)
 
 // digitVectors are the operands with which writeEdges divides by 10,000, 100 and 10, and then the digit zero.
+//
+//nolint:unused // Only the assembly reads it.
 var digitVectors = func() (vectors [7][4]uint64) {
 	const every16Bits = 0x0001000100010001
 	for index, lane := range [...]uint64{109951163, 10000, 5243 * every16Bits, 100 * every16Bits, 6554 * every16Bits, 10 * every16Bits, '0' * everyByte} {
@@ -55,4 +57,6 @@ var digitVectors = func() (vectors [7][4]uint64) {
 }()
 
 // hexDigits has the digits of kindLowerHex and kindUpperHex.
+//
+//nolint:unused // Only the assembly reads it.
 var hexDigits = [32]byte([]byte("0123456789abcdef0123456789ABCDEF"))
