@@ -151,6 +151,8 @@ type round struct {
 	isLoadSuspected, mustKeepLoad bool
 	// isSheddingExcess limits an unfit node's transfers to those that even the traffic.
 	isSheddingExcess bool
+	// hasSlowLinks means that Fallback is about to move a group. Until then, a transfer of any other would wait in its queue.
+	hasSlowLinks bool
 }
 
 func (r *round) ensurePeer(node ids.Node) *Health {
@@ -237,6 +239,7 @@ func (p *Planner) PlanTransfers(input PlannerInput) []Decision {
 	r := &round{PlannerInput: input, peers: map[ids.Node]*Health{}, assigned: map[ids.Node]assignment{}, keptBytesPerSecond: input.Self.BytesPerSecond}
 	slices.SortStableFunc(r.Groups, func(a, b Group) int { return cmp.Compare(b.BytesPerSecond, a.BytesPerSecond) })
 	r.forcedCount = 1 + len(r.Groups)/max(1, int((r.ForcedDeadline-r.Now)/forcedPlanInterval))
+	r.hasSlowLinks = slices.ContainsFunc(r.Groups, func(group Group) bool { return group.MayMove && len(group.FasterLeaders) > 0 })
 	r.assessLoad()
 	r.isSheddingExcess = p.updateExcessShedding(r)
 	if r.IsTransferring {
@@ -279,7 +282,7 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 		decision.Reason = ReasonDrain
 	case group.IsRemoved:
 		decision.Reason = ReasonRemoval
-	case r.Self.IsUnfit() && (r.Self.IsOverloaded || !group.HasStandingQueue):
+	case r.Self.IsUnfit() && (r.Self.IsOverloaded || !group.HasStandingQueue && !r.hasSlowLinks):
 		decision.Reason, isAcceptable = ReasonLatency, r.missesLess
 		if r.Self.IsOverloaded {
 			decision.Reason = ReasonOverload
