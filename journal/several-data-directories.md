@@ -50,6 +50,10 @@ A store that leaves a disk seals its growing files. Otherwise 1,000 stores could
 The rename also probes the disk. With a timeout of 15 s, `fsfreeze` of one secondary filled the WAL first. The longest gap between acknowledgements in that run, which had other faults too, was 8.4 s.
 With 3 s, and no other fault, it was 0.7 s, and the slowest append took 1.3 s (6,000 appends/s, `memory-limit` 128 MiB, single runs).
 
+That timeout alone took a slow disk for a failed one, and broke the one-minute rule in 2 of 150 seeds with slow disks. It now runs from the last write or sync
+that the secondary has completed, and not while the probe waits for the WAL's file system, whose stalls the WAL shows.
+The simulator's directories share that one, so only a unit test and `fsfreeze` cover the timeout. A separate disk that is merely slow for 3 s still moves leaders at once.
+
 ## Catch-up
 
 Node 3 of three has one, two or four ext4 loop devices, each limited by the kernel to 50 MB/s of writes. It returns to 24 groups with about 735 MiB of incompressible backlog (Zipf 0.8),

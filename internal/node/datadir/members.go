@@ -63,6 +63,9 @@ func NewSingleDisk(files vfs.FS, directory string) *Disks {
 	return &Disks{Members: []Member{{Path: directory}}, FS: files, Physical: files}
 }
 
+// ListMembers returns the data directories, the primary first.
+func (d *Directory) ListMembers() []Member { return d.Disks.Members }
+
 // GetFileSuffix tells the primary's files about a disk apart.
 func (d *Disks) GetFileSuffix(disk int) string {
 	if disk == spanfs.Primary {

@@ -177,6 +177,7 @@ func TestEarlierStateOfOneDirectoryStartsANewIncarnation(t *testing.T) {
 		snapshot.PowerCycle()
 		m.walSequence++
 		require.NoError(t, first.GetTrackers()[0].AdvancePosition(m.walSequence))
+		require.NoError(t, first.GetTrackers()[0].AdvanceWitness())
 		restore(m, snapshot)
 		require.NotEqual(t, first.GetIncarnation(), m.start("/a", "/b").GetIncarnation(), name)
 	}

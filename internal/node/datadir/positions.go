@@ -121,7 +121,10 @@ func (d *Directory) openTracker(disk int, witnessed witness, lastSequence uint64
 	if err != nil {
 		return nil, err
 	}
-	if err = t.storePosition(next); vfs.IsOutOfSpace(err) {
+	if err = t.storePosition(next); err == nil {
+		err = t.AdvanceWitness()
+	}
+	if vfs.IsOutOfSpace(err) {
 		err = nil // the node must start, to delete files
 	}
 	return t, err
@@ -152,7 +155,7 @@ func (t *Tracker) listPositions() (positions []position, err error) {
 	return positions, err
 }
 
-// AdvancePosition makes any earlier state of the secondary detectable, and a WAL that ends below walSequence. It blocks.
+// AdvancePosition makes a WAL detectable that ends below walSequence. It blocks on the secondary only.
 func (t *Tracker) AdvancePosition(walSequence uint64) error {
 	return t.storePosition(position{t.position.count, walSequence, t.position.fileID})
 }
@@ -163,10 +166,13 @@ func (t *Tracker) storePosition(next position) error {
 		return err
 	}
 	t.position = next
-	if err := t.files.SyncDirectory(t.directory); err != nil {
-		return err
-	}
-	witnessed := witness{t.witness.id, next.count}
+	return t.files.SyncDirectory(t.directory)
+}
+
+// AdvanceWitness may follow a successful AdvancePosition, and makes any earlier state of the secondary detectable. It
+// blocks on the primary only.
+func (t *Tracker) AdvanceWitness() error {
+	witnessed := witness{t.witness.id, t.position.count}
 	if err := t.files.Rename(path.Join(t.primaryDirectory, t.witness.formatName()), path.Join(t.primaryDirectory, witnessed.formatName())); err != nil {
 		return err
 	}

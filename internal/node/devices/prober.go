@@ -14,18 +14,24 @@ import (
 const (
 	// ProbeInterval is the age from which an earlier state of one data directory is detected.
 	ProbeInterval = time.Second
-	// A probe that lasts while maxSkippedCount more are due counts as a failure of its disk. Unlike a timeout, that excludes a
-	// pause of the process. It must be short, because the WAL fills while the flush hangs.
+	// A probe that lasts while maxSkippedCount more are due counts as a failure, unless its disk completes other writes. Unlike
+	// a timeout, that excludes a pause of the process. It must be short, because the WAL fills while the flush hangs.
 	maxSkippedCount = 3
 )
 
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
 	Schedulers *Schedulers
-	Directory  interface{ GetTrackers() []*datadir.Tracker }
+	Directory  Directory
 	WAL        interface{ GetSyncedSequence() uint64 }
 	Disk       interface{ RecordDiskError(disk int, err error) }
 	Events     interface{ FinishStop() }
+}
+
+// Directory is implemented by datadir.Directory.
+type Directory interface {
+	GetTrackers() []*datadir.Tracker
+	ListMembers() []datadir.Member
 }
 
 // Prober advances the position of each secondary, which also shows that the disk works.
@@ -37,8 +43,9 @@ type Prober struct {
 }
 
 type probe struct {
-	isRunning    bool
-	skippedCount int
+	isRunning, isOnPrimary bool
+	skippedCount           int // since completed last changed
+	completed              vfs.Usage
 }
 
 // Init must precede any other call.
@@ -58,25 +65,51 @@ func (p *Prober) TickProbes() {
 		return
 	}
 	for index, tracker := range p.Directory.GetTrackers() {
-		if current := &p.probes[index]; !current.isRunning {
+		switch current, completed := &p.probes[index], p.countWrites(index); {
+		case !current.isRunning:
 			p.startProbe(index, tracker)
-		} else if current.skippedCount++; current.skippedCount >= maxSkippedCount {
-			p.Disk.RecordDiskError(index+1, fmt.Errorf("a sync has stalled for %s", maxSkippedCount*ProbeInterval))
+		case current.isOnPrimary || p.sharesWALDisk(index) || completed != current.completed: // the WAL shows a stall of its own disk
+			current.skippedCount, current.completed = 0, completed
+		default:
+			if current.skippedCount++; current.skippedCount >= maxSkippedCount {
+				p.Disk.RecordDiskError(index+1, fmt.Errorf("no write or sync has completed for %s", maxSkippedCount*ProbeInterval))
+			}
 		}
 	}
 }
 
+// countWrites returns the writes and syncs that a secondary has completed. A frozen file system still serves reads.
+func (p *Prober) countWrites(index int) (total vfs.Usage) {
+	for _, usage := range p.Schedulers.all[index+1].GetStatus().UsageByClass {
+		total.Add(vfs.Usage{WrittenBytes: usage.WrittenBytes, SyncCount: usage.SyncCount})
+	}
+	return total
+}
+
+func (p *Prober) sharesWALDisk(index int) bool {
+	members := p.Directory.ListMembers()
+	id, isKnown := p.Config.FileSystemIDs[members[index+1].Path]
+	return isKnown && id == p.Config.FileSystemIDs[members[0].Path]
+}
+
 func (p *Prober) startProbe(index int, tracker *datadir.Tracker) {
-	startTime, sequence := p.Now(), p.WAL.GetSyncedSequence()
-	p.probes[index] = probe{isRunning: true}
+	startTime, sequence, current := p.Now(), p.WAL.GetSyncedSequence(), &p.probes[index]
+	*current = probe{isRunning: true, completed: p.countWrites(index)}
 	var err error
-	p.Loop.Go(func() { err = tracker.AdvancePosition(sequence) }, func() {
-		if p.probes[index].isRunning = false; err == nil {
-			p.Schedulers.all[index+1].ObserveProbe(startTime)
-		} else if !vfs.IsOutOfSpace(err) {
+	finish := func() {
+		if current.isRunning = false; err != nil && !vfs.IsOutOfSpace(err) {
 			p.Disk.RecordDiskError(index+1, err)
 		}
 		p.Events.FinishStop()
+	}
+	p.Loop.Go(func() { err = tracker.AdvancePosition(sequence) }, func() {
+		if err != nil {
+			finish()
+			return
+		}
+		current.isOnPrimary = true
+		p.Schedulers.all[index+1].ObserveProbe(startTime)
+		p.Loop.Go(func() { err = tracker.AdvanceWitness() }, finish)
 	})
 }
 
@@ -85,7 +118,11 @@ func (p *Prober) NewFinalProbe() func() error {
 	trackers, sequence := p.Directory.GetTrackers(), p.WAL.GetSyncedSequence()
 	return func() (err error) {
 		for _, tracker := range trackers {
-			if probeErr := tracker.AdvancePosition(sequence); !vfs.IsOutOfSpace(probeErr) {
+			probeErr := tracker.AdvancePosition(sequence)
+			if probeErr == nil {
+				probeErr = tracker.AdvanceWitness()
+			}
+			if !vfs.IsOutOfSpace(probeErr) {
 				err = errors.Join(err, probeErr)
 			}
 		}
