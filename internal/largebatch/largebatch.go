@@ -27,9 +27,9 @@ const (
 	maxDraftCount = 8
 )
 
-// draftSlots bounds the encodings of all groups that run at once, so that half of the processors remain for the event
+// draftSlots bounds the encodings of all groups that run at once, so that about half of the processors remain for the event
 // loop and the disk. The memory budget of appends bounds the callers that wait for a slot.
-var draftSlots = make(chan struct{}, min(max(1, runtime.GOMAXPROCS(0)/2), maxDraftCount))
+var draftSlots = make(chan struct{}, min((runtime.GOMAXPROCS(0)+1)/2, maxDraftCount))
 
 // Draft is the encoding of a batch that has no offset yet. A nil Draft fits no batch.
 type Draft struct {
