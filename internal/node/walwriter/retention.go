@@ -119,6 +119,13 @@ func (l *Locator) findAddress(location wal.Location, length int) (address int64,
 	return address, write.address != 0 && l.files.Contains(address, int64(length))
 }
 
+// A payload is not sorted, which saves a copy, if less than 1/smallShareDivisor of it is in records below minUnsortedBytes.
+// Larger ones fill their pages anyway.
+const (
+	minUnsortedBytes  = 32 << 10
+	smallShareDivisor = 64
+)
+
 // sortRecords returns payload with the records of each replica adjacent, so that fewer pages hold its batches. Replicas
 // are independent and a write is atomic, so a replay has the same result. Records of other kinds are not passed.
 // It runs off the loop.
@@ -128,7 +135,7 @@ func (r *retention) sortRecords(payload []byte) ([]byte, []recordMove) {
 		index, start, end int32
 	}
 	var records []record
-	runStart := 0
+	runStart, smallBytes := 0, 0
 	sortRun := func() {
 		slices.SortFunc(records[runStart:], func(a, b record) int {
 			return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.index, b.index))
@@ -140,8 +147,14 @@ func (r *retention) sortRecords(payload []byte) ([]byte, []recordMove) {
 			sortRun()
 			runStart = len(records) + 1
 		}
+		if end-start < minUnsortedBytes {
+			smallBytes += end - start
+		}
 		group, _ := binary.Uvarint(payload[start+5:])
 		records, start = append(records, record{group, int32(len(records)), int32(start), int32(end)}), end
+	}
+	if smallBytes < len(payload)/smallShareDivisor {
+		return payload, nil
 	}
 	sortRun()
 	moves := make([]recordMove, len(records))
