@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"pacelog/internal/loadgen/hrtimer"
 	"pacelog/internal/retry"
 )
@@ -27,7 +29,8 @@ const (
 type Runner struct {
 	config       Config
 	driver       Driver
-	run          uint32 // distinguishes this run's records from all others in the topic
+	prefetcher   Prefetcher // the driver, or nil
+	run          uint32     // distinguishes this run's records from all others in the topic
 	startTime    time.Time
 	stopTime     atomic.Int64 // since startTime
 	startOffsets []int64
@@ -37,8 +40,10 @@ type Runner struct {
 	fileCursors  []*fileCursors // by workload; nil for a generated payload
 	// exhaustion is the error of the first group that reached the end of a payload file.
 	exhaustion atomic.Pointer[error]
-	// See Progress.
+	// See Progress. All cores change them, so they share no cache line with what those only read.
+	_                               cpu.CacheLinePad
 	pendingBytes, acknowledgedBytes atomic.Int64
+	_                               cpu.CacheLinePad
 	// unmeasuredCounts has the pending appends of preloads, by stream.
 	unmeasuredCounts []atomic.Int32
 
@@ -73,6 +78,7 @@ func Start(ctx context.Context, driver Driver, config Config) (*Runner, error) {
 	config.Seed = cmp.Or(config.Seed, rand.Uint64())
 	r := &Runner{config: config, driver: driver, run: rand.Uint32()}
 	r.stopTime.Store(math.MaxInt64)
+	r.prefetcher, _ = driver.(Prefetcher)
 	r.fileCursors = newFileCursors(config.Workloads, r.run, driver.GetGroupCount())
 	for index := range config.Workloads {
 		r.sources = append(r.sources, newSource(r, index, r.getGeneratorCount(&config.Workloads[index])))

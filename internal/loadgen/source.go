@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"pacelog/internal/loadgen/hrtimer"
 	"pacelog/internal/loadgen/pipeline"
 )
@@ -31,9 +33,11 @@ type source struct {
 	rateBits     atomic.Uint64
 	keyStreams   []int // by key
 	generators   []*generator
+	appendPool   sync.Pool
+	_            cpu.CacheLinePad
 	pendingBytes atomic.Int64
 	failedCount  atomic.Int64
-	appendPool   sync.Pool
+	_            cpu.CacheLinePad
 }
 
 // generator schedules the appends of a subset of a source's streams; no two share a stream.
@@ -44,8 +48,9 @@ type generator struct {
 	keys             []int
 	cumulativeShares []float64
 	nextSequences    []uint32
-	bits             *rand.PCG
+	bits             rand.PCG
 	random           *rand.Rand
+	_                cpu.CacheLinePad // bits changes for every number of a record
 }
 
 func newSource(runner *Runner, index, generatorCount int) *source {
@@ -56,8 +61,9 @@ func newSource(runner *Runner, index, generatorCount int) *source {
 	s.appendPool.New = func() any { return &Append{source: s} }
 	generators := make([]*generator, generatorCount)
 	for position := range generators {
-		bits := rand.NewPCG(config.Seed, uint64(config.ProcessIndex)<<32|uint64(index)<<16|uint64(position))
-		generators[position] = &generator{source: s, bits: bits, random: rand.New(bits)}
+		g := &generator{source: s}
+		g.bits.Seed(config.Seed, uint64(config.ProcessIndex)<<32|uint64(index)<<16|uint64(position))
+		generators[position], g.random = g, rand.New(&g.bits)
 	}
 	for key, share := range s.workload.getKeyShares() {
 		if group := s.workload.getGroup(key); runner.servesGroup(group) {
@@ -217,6 +223,9 @@ func (g *generator) preload(ctx context.Context, batchCount int64) {
 
 func (g *generator) send(position, filePosition int, scheduled time.Duration, isMeasured bool) {
 	s, runner := g.source, g.source.runner
+	if runner.prefetcher != nil {
+		runner.prefetcher.PrefetchStream(s.keyStreams[g.keys[position]])
+	}
 	request := s.appendPool.Get().(*Append)
 	request.key = g.keys[position]
 	request.firstSequence = g.nextSequences[position]
@@ -257,7 +266,7 @@ func (g *generator) appendRecord(buffer []byte, identity stamp, filePosition int
 	if s.fileCursors == nil {
 		buffer = appendKey(buffer, s.workload, identity.run, identity.id)
 		valueStart = len(buffer)
-		buffer = appendValue(buffer, s.workload, identity, now, g.bits)
+		buffer = appendValue(buffer, s.workload, identity, now, &g.bits)
 	} else {
 		group := s.workload.getGroup(identity.id.key)
 		s.fileCursors.storeStamp(group, filePosition, identity)

@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kmsg"
+	"pacelog/internal/loadgen/pipeline"
 )
 
 // client is a set of produce connections, one per server.
@@ -36,13 +38,24 @@ type connection struct {
 
 	mutex         sync.Mutex
 	isClosed      bool
-	session       *session  // nil while dialing
+	conn          net.Conn  // nil while dialing
 	unsent        []byte    // the requests until then
 	attempts      []attempt // unanswered, oldest first
 	sentCount     int32
 	answeredCount int32
 	progressTime  time.Time // of the last response, or of the request that ended an idle period
+
+	// These belong to the reader.
+	readDeadline time.Time
+	partial      []byte // the start of a response
+
+	attemptStorage [2]attempt // backs a short queue, which then costs no cache miss of its own
 }
+
+// readBufferBytes holds hundreds of responses.
+const readBufferBytes = 32 << 10
+
+var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
 
 func (c *client) getConnection(node int32) *connection {
 	c.mutex.Lock()
@@ -53,7 +66,7 @@ func (c *client) getConnection(node int32) *connection {
 			c.connections = map[int32]*connection{}
 		}
 		existing = &connection{client: c, node: node, dialed: make(chan struct{})}
-		c.connections[node] = existing
+		existing.attempts, c.connections[node] = existing.attemptStorage[:0], existing
 		c.driver.goroutines.Go(existing.run)
 	}
 	return existing
@@ -73,10 +86,10 @@ func (c *connection) enqueue(request []byte, sent attempt, now time.Time) bool {
 		c.progressTime = now
 	}
 	c.attempts = append(c.attempts, sent)
-	if c.session == nil {
+	if c.conn == nil {
 		c.unsent = append(c.unsent, request...)
 	} else {
-		_, _ = c.session.Write(request) // The reader reports a failure.
+		_, _ = c.conn.Write(request) // The reader reports a failure.
 	}
 	return true
 }
@@ -103,84 +116,104 @@ func (c *connection) run() {
 	c.mutex.Unlock()
 	d.isMetadataStale.Store(true)
 	for _, sent := range unanswered {
-		sent.finish(reply{cause: cause, isUncertain: err == nil})
+		sent.finish(reply{cause: cause, isUncertain: err == nil}, time.Now())
 	}
 }
 
 // serveSession returns the error that has ended s.
-func (c *connection) serveSession(s *session) (err error) {
+func (c *connection) serveSession(s *session) error {
 	defer s.Close()
 	defer context.AfterFunc(c.client.driver.lifetime, func() { _ = s.Close() })()
 	c.mutex.Lock()
 	if len(c.unsent) > 0 {
 		_, _ = s.Write(c.unsent) // The reader reports a failure.
 	}
-	c.session, c.unsent = s, nil
+	c.conn, c.unsent, s.reader = s.Conn, nil, nil
 	c.mutex.Unlock()
-	s.pipelined.RunReader(func() { err = c.readResponses(s) })
-	return err
+	return s.pipelined.RunStacklessReader(c.readResponses)
 }
 
-// waitForResponse returns once a response has begun to arrive. The read deadline only paces the check
-// for a timeout, so it is not reset for each request.
-func (c *connection) waitForResponse(s *session, deadline *time.Time) error {
+// readResponses returns the error that ends the connection, or pipeline.ErrSuspended.
+func (c *connection) readResponses() error {
+	buffer := readBuffers.Get().(*[readBufferBytes]byte)
+	defer readBuffers.Put(buffer)
+	for now := time.Now(); ; {
+		if err := c.checkRequestTimeout(now); err != nil {
+			return err
+		}
+		byteCount, err := c.conn.Read(buffer[:])
+		if err != nil && (errors.Is(err, pipeline.ErrSuspended) || !errors.Is(err, os.ErrDeadlineExceeded)) {
+			return err
+		}
+		now = time.Now()
+		if err := c.handleInput(buffer[:byteCount], now); err != nil {
+			return err
+		}
+	}
+}
+
+// checkRequestTimeout also keeps a read deadline ahead. That only paces this check, so it is not reset for each request.
+func (c *connection) checkRequestTimeout(now time.Time) error {
 	timeout := c.client.driver.config.RequestTimeout
-	for {
-		if now := time.Now(); deadline.Sub(now) < timeout/2 {
-			c.mutex.Lock()
-			*deadline = now.Add(timeout)
-			if len(c.attempts) > 0 {
-				*deadline = c.progressTime.Add(timeout)
-			}
-			c.mutex.Unlock()
-			if deadline.Before(now) {
-				return os.ErrDeadlineExceeded
-			}
-			if err := s.SetReadDeadline(*deadline); err != nil {
-				return err
-			}
-		}
-		if _, err := s.reader.Peek(1); !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err
-		}
+	if c.readDeadline.Sub(now) >= timeout/2 {
+		return nil
 	}
+	c.mutex.Lock()
+	if c.readDeadline = now.Add(timeout); len(c.attempts) > 0 {
+		c.readDeadline = c.progressTime.Add(timeout)
+	}
+	c.mutex.Unlock()
+	if c.readDeadline.Before(now) {
+		return os.ErrDeadlineExceeded
+	}
+	return c.conn.SetReadDeadline(c.readDeadline)
 }
 
-func (c *connection) readResponses(s *session) error {
-	d := c.client.driver
-	var deadline time.Time
-	response := kmsg.ProduceResponse{Version: d.versions[int16(kmsg.Produce)]}
-	for {
-		if err := c.waitForResponse(s, &deadline); err != nil {
+func (c *connection) handleInput(input []byte, now time.Time) error {
+	if len(c.partial) > 0 {
+		c.partial = append(c.partial, input...)
+		input = c.partial
+	}
+	for len(input) >= 4 {
+		size, err := getResponseSize(input)
+		if err != nil {
 			return err
 		}
-		response.Brokers = nil
-		if err := s.readResponse(c.answeredCount, &response); err != nil {
+		if len(input) < 4+size {
+			break
+		}
+		if err := c.handleResponse(input[4:4+size], now); err != nil {
 			return err
 		}
-		c.mutex.Lock()
-		if len(c.attempts) == 0 || len(response.Topics) != 1 || len(response.Topics[0].Partitions) != 1 {
-			c.mutex.Unlock()
-			return errors.New("the Produce response matches no request")
-		}
-		sent := c.attempts[0]
-		c.attempts = dropFirst(c.attempts, 1)
-		c.answeredCount++
-		c.progressTime = time.Now()
+		input = input[4+size:]
+	}
+	c.partial = append(c.partial[:0], input...)
+	return nil
+}
+
+func (c *connection) handleResponse(frame []byte, now time.Time) error {
+	result, err := c.client.driver.decodeProduceResponse(frame, c.answeredCount)
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	if len(c.attempts) == 0 {
 		c.mutex.Unlock()
-		for _, broker := range response.Brokers {
-			d.setAddress(broker.NodeID, broker.Host, broker.Port)
-		}
-		sent.finish(d.classify(&response.Topics[0].Partitions[0]))
+		return errUnexpectedResponse
 	}
+	sent := c.attempts[0]
+	c.attempts, c.answeredCount, c.progressTime = dropFirst(c.attempts, 1), c.answeredCount+1, now
+	c.mutex.Unlock()
+	sent.finish(result, now)
+	return nil
 }
 
-// dropFirst removes the first count elements of a queue. An emptied queue keeps its capacity, so a queue
-// that is mostly short does not allocate.
+// dropFirst removes the first count elements of a queue. A short queue keeps its capacity, so that it does not allocate.
 func dropFirst[T any](queue []T, count int) []T {
-	clear(queue[:count])
-	if count == len(queue) {
-		return queue[:0]
+	const maxMovedCount = 8
+	if len(queue)-count <= maxMovedCount {
+		return slices.Delete(queue, 0, count)
 	}
+	clear(queue[:count])
 	return queue[count:]
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl"
 	"golang.org/x/sync/errgroup"
 
+	"pacelog/internal/buffers"
 	"pacelog/internal/loadgen"
 	"pacelog/internal/loadgen/pipeline"
 	"pacelog/internal/retry"
@@ -57,16 +58,17 @@ const (
 
 // Driver implements loadgen.Driver.
 type Driver struct {
-	config     Config
-	versions   map[int16]int16
-	partitions []*partition
-	streams    []*stream
-	checkTimes []atomic.Int64 // by stream; apart from the streams, so that sweep reads few cache lines
-	openTime   time.Time
-	clients    []*client
-	pool       *pipeline.Pool
-	encoders   sync.Pool
-	compressor kgo.Compressor // nil unless config.UsesZstd
+	config         Config
+	versions       map[int16]int16
+	produceVersion int16
+	partitions     []*partition
+	streams        []*stream
+	checkTimes     []atomic.Int64 // by stream; apart from the streams, so that sweep reads few cache lines
+	openTime       time.Time
+	clients        []*client
+	pool           *pipeline.Pool
+	encoders       sync.Pool
+	compressor     kgo.Compressor // nil unless config.UsesZstd
 
 	brokerMutex sync.Mutex
 	addresses   map[int32]string
@@ -153,6 +155,7 @@ func (d *Driver) Prepare(ctx context.Context, streams []loadgen.Stream) error {
 	for index, description := range streams {
 		producer, p := producers[description.Producer], d.partitions[description.Group]
 		s := &stream{partition: p, client: d.clients[description.Client], producerID: producer.ProducerID, epoch: producer.ProducerEpoch}
+		s.window, s.waiting = s.windowStorage[:0], s.waitingStorage[:0]
 		s.checkTime, d.streams = &d.checkTimes[index], append(d.streams, s)
 	}
 	d.goroutines.Go(d.sweep)
@@ -196,6 +199,9 @@ func (d *Driver) initProducers(ctx context.Context, count int) ([]*kmsg.InitProd
 	}
 	return producers, group.Wait()
 }
+
+// PrefetchStream implements loadgen.Prefetcher.
+func (d *Driver) PrefetchStream(index int) { buffers.PrefetchValue(d.streams[index]) }
 
 // Send implements loadgen.Driver.
 func (d *Driver) Send(request *loadgen.Append) {

@@ -57,7 +57,7 @@ func (e *encoder) encodeRequest(b *batch) []byte {
 	if e.request.Topics == nil {
 		d := s.client.driver
 		e.request = kmsg.ProduceRequest{
-			Version: d.versions[int16(kmsg.Produce)], Acks: -1, TimeoutMillis: int32(d.config.RequestTimeout.Milliseconds()),
+			Version: d.produceVersion, Acks: -1, TimeoutMillis: int32(d.config.RequestTimeout.Milliseconds()),
 			Topics: []kmsg.ProduceRequestTopic{{Topic: d.config.Topic, Partitions: make([]kmsg.ProduceRequestTopicPartition, 1)}},
 		}
 	}

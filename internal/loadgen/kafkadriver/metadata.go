@@ -86,7 +86,7 @@ func (d *Driver) loadTopic(ctx context.Context) error {
 		return errs[0]
 	}
 	defer func() { _ = s.Close() }()
-	d.versions = s.versions
+	d.versions, d.produceVersion = s.versions, s.versions[int16(kmsg.Produce)]
 	var topic kmsg.MetadataResponseTopic
 	load := func() error {
 		callContext, cancel := context.WithTimeout(ctx, setupTimeout)

@@ -4,15 +4,12 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"slices"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -137,22 +134,19 @@ func (s *session) readResponse(correlationID int32, response kmsg.Response) erro
 	if err != nil {
 		return err
 	}
-	size := int(binary.BigEndian.Uint32(prefix))
-	if size > maxResponseBytes {
-		return fmt.Errorf("response size %d is above %d bytes: the server may use TLS or another protocol", size, maxResponseBytes)
+	size, err := getResponseSize(prefix)
+	if err != nil {
+		return err
 	}
 	s.frame = slices.Grow(s.frame[:0], 4+size)[:4+size]
 	if _, err := io.ReadFull(s.reader, s.frame); err != nil {
 		return err
 	}
-	body := kbin.Reader{Src: s.frame[4:]}
-	if received := body.Int32(); received != correlationID {
-		return fmt.Errorf("response has correlation ID %d, expected %d", received, correlationID)
+	body, err := getResponseBody(s.frame[4:], correlationID, response.IsFlexible())
+	if err != nil {
+		return err
 	}
-	if response.IsFlexible() {
-		kmsg.SkipTags(&body)
-	}
-	return errors.Join(body.Complete(), response.ReadFrom(body.Src))
+	return response.ReadFrom(body)
 }
 
 // caller makes sequential requests, with one session per server.

@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/buffers"
 	"pacelog/internal/loadgen"
 )
 
@@ -67,6 +68,10 @@ type stream struct {
 	backoff     time.Duration
 	isLingering bool        // the waiting appends form no batch yet
 	connection  *connection // of the last attempt
+
+	// These back window and waiting while those are short, which then cost no cache miss of their own.
+	windowStorage  [windowSize]*batch
+	waitingStorage [1]*loadgen.Append
 }
 
 // reply is how an attempt ended.
@@ -108,11 +113,10 @@ func (d *Driver) classify(response *kmsg.ProduceResponseTopicPartition) reply {
 }
 
 // finish applies the end of an attempt.
-func (a attempt) finish(result reply) {
+func (a attempt) finish(result reply, now time.Time) {
 	b, s := a.batch, a.batch.stream
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := time.Now()
 	if result.hint != nil {
 		s.partition.setLeader(result.hint.node, result.hint.epoch)
 	}
@@ -218,6 +222,7 @@ func (s *stream) scheduleCheck(now time.Time) {
 }
 
 func (s *stream) takeBatch(now time.Time) *batch {
+	buffers.PrefetchValue(s.connection) // while the request is encoded
 	b := &batch{stream: s, createTime: now}
 	b.appends = b.firstAppend[:0]
 	size := 0

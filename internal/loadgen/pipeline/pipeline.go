@@ -3,10 +3,12 @@
 package pipeline
 
 import (
+	"errors"
 	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"pacelog/internal/loop"
@@ -39,7 +41,7 @@ func GetCycleTime(requestRate float64) time.Duration {
 // Pool bounds the writes in progress. Further connections wait in a queue, where their requests add up and share a
 // system call, so a generator that is short of CPU needs less of it.
 type Pool struct {
-	loops        []*loop.Realtime
+	loops        []*readerLoop
 	adoptedCount atomic.Uint32
 	closeOnce    sync.Once
 
@@ -49,6 +51,11 @@ type Pool struct {
 	writeCount    int     // since rateTime
 	rateTime      time.Duration
 	cycleTime     time.Duration
+}
+
+type readerLoop struct {
+	*loop.Realtime
+	readers loop.ReaderPool
 }
 
 // NewPool returns a pool that the caller closes.
@@ -66,7 +73,7 @@ func NewPool() (*Pool, error) {
 				eventLoop.DeferInput(cycleTime)
 			}
 		})
-		p.loops = append(p.loops, eventLoop)
+		p.loops = append(p.loops, &readerLoop{Realtime: eventLoop})
 	}
 	return p, nil
 }
@@ -86,6 +93,7 @@ func (p *Pool) Close() {
 	p.closeOnce.Do(func() {
 		for _, eventLoop := range p.loops {
 			eventLoop.Close()
+			eventLoop.readers.Close()
 		}
 	})
 }
@@ -96,12 +104,13 @@ func (p *Pool) Adopt(conn net.Conn) (*Conn, error) {
 	if !isPlain {
 		return &Conn{Conn: conn}, nil
 	}
-	socket, err := p.loops[int(p.adoptedCount.Add(1))%len(p.loops)].AdoptSocket(plain)
+	eventLoop := p.loops[int(p.adoptedCount.Add(1))%len(p.loops)]
+	socket, err := eventLoop.AdoptSocket(plain)
 	if err != nil {
 		return nil, err
 	}
 	socket.ReadWithoutDelay() // The loops divide the work already, so helpers would only add wakeups.
-	return &Conn{Conn: socket, socket: socket, pool: p}, nil
+	return &Conn{Conn: socket, socket: socket, pool: p, readers: &eventLoop.readers}, nil
 }
 
 // takeSlot reports whether a slot was free. If not, a connection other than nil waits for one.
@@ -143,9 +152,11 @@ func (p *Pool) finishWrite(c *Conn, hasMore bool) *Conn {
 // Conn is a connection whose Write never blocks. The caller bounds the bytes that it has outstanding.
 type Conn struct {
 	net.Conn
-	// pool and socket are nil for a wrapped connection, whose calls may block.
-	pool   *Pool
-	socket *loop.Socket
+	// These are nil for a wrapped connection, whose calls may block.
+	pool       *Pool
+	socket     *loop.Socket
+	readers    *loop.ReaderPool
+	maySuspend bool
 
 	mutex          sync.Mutex
 	pending, spare []byte
@@ -168,8 +179,31 @@ func (c *Conn) RunReader(read func()) {
 	<-done
 }
 
+// ErrSuspended is what Read returns within RunStacklessReader instead of waiting. It is a temporary net.Error, after
+// which crypto/tls continues where it was.
+var ErrSuspended error = &net.OpError{Op: "read", Net: "tcp", Err: syscall.EAGAIN}
+
+// RunStacklessReader is RunReader for a function that returns ErrSuspended when a Read does, and is then called again for
+// the next input. All connections of a loop thus share a few stacks, which stay in the processor's cache.
+func (c *Conn) RunStacklessReader(read func() error) error {
+	if c.socket == nil {
+		return read()
+	}
+	done := make(chan error, 1)
+	c.maySuspend = true
+	c.socket.StartPooledReader(c.readers, func() {
+		if err := read(); !errors.Is(err, ErrSuspended) {
+			done <- err
+		}
+	})
+	return <-done
+}
+
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (int, error) {
+	if c.maySuspend && c.socket.TrySuspendReader() {
+		return 0, ErrSuspended
+	}
 	byteCount, err := c.Conn.Read(buffer)
 	if c.socket != nil {
 		c.socket.ChargeTurn(responseWeight * byteCount)
