@@ -3,10 +3,15 @@ package loop
 import (
 	"runtime"
 	"sync/atomic"
+	"time"
 )
 
-// maxThreadCount bounds the threads of one RunParallel.
-const maxThreadCount = 64
+const (
+	// maxThreadCount bounds the threads of one RunParallel.
+	maxThreadCount = 64
+	// maxBarrierSpinTime is how long the loop keeps its thread while helpers finish. Being woken takes longer than a task.
+	maxBarrierSpinTime = 300 * time.Microsecond
+)
 
 // helperPool holds the goroutines that help the loop in RunParallel. They are kept, so that their stacks stay grown.
 type helperPool struct {
@@ -43,6 +48,8 @@ func (l *Realtime) RunParallel(taskCount, threadCount int, run func(index int)) 
 	}
 	call.runTasks()
 	pool.current.Store(nil)
+	for deadline := l.Now() + maxBarrierSpinTime; call.finishedCount.Load() < call.taskCount && l.Now() < deadline; {
+	}
 	call.isAwaited.Store(true)
 	<-call.finished
 	l.statistics.parallelTime.Add(int64(l.Now() - startTime))

@@ -12,9 +12,9 @@ const (
 	pipelineEndReaderCount   = 7
 	// meanCycleCount is about how many cycles that mean covers.
 	meanCycleCount = 32
-	// maxPipelinedBatchTime bounds the tasks before a flush. A long batch sends large frames, which make the batches of
-	// its peers long in turn.
-	maxPipelinedBatchTime = 500 * time.Microsecond
+	// maxPipelinedBatchTime bounds the tasks before a flush. It exceeds those of a usual cycle, because the peers' frames stay in
+	// their sockets until all have run. See journal/cycle-length.md.
+	maxPipelinedBatchTime = 5 * time.Millisecond
 )
 
 // pipeline decides when socket I/O leaves the loop. A cycle lasts from one end of DeferInput to the next.

@@ -7,10 +7,10 @@ const (
 	shardsPerCore = 4
 	maxShardCount = 64
 	// workPerThread is the work, in the units of Shard.AddWork, that repays the wakeup of a thread.
-	workPerThread = 96
-	// minParallelWork takes one thread about a millisecond. With less, the loop keeps up alone, and a helper that a busy
+	workPerThread = 64
+	// minParallelWork takes one thread about a third of a millisecond. With less, the loop keeps up alone, and a helper that a busy
 	// host preempts would delay it by more than the others save.
-	minParallelWork = 4 * workPerThread
+	minParallelWork = 2 * workPerThread
 )
 
 // createShards takes their number from the cores. Nothing that is stored or sent depends on it.

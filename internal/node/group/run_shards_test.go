@@ -10,7 +10,7 @@ import (
 
 func TestLittleWorkWakesNoThread(t *testing.T) {
 	t.Parallel()
-	for workCount, expected := range map[int]int{0: 1, minParallelWork - 1: 1, minParallelWork: 4, 10 * workPerThread: 10} {
+	for workCount, expected := range map[int]int{0: 1, minParallelWork - 1: 1, minParallelWork: 2, 10 * workPerThread: 10} {
 		table := Table{Context: &process.Context{}, workCount: workCount}
 		require.Equal(t, expected, table.getThreadCount(), "workCount %d", workCount)
 	}
