@@ -126,6 +126,19 @@ The stalling node led nothing about 5 s after its first stall each time. Run 1 s
 On 16 of those cores and with 3,000 producers, the host was saturated before any fault: the p99 was 137 to 919 ms, and the generator up to 500 ms late. The p99 stayed under 1.4 s
 in all three runs, so nothing collapsed. But the stalling node moved its first groups only after about 8, 16 and 19 s, probably because the others missed more than a quarter as often.
 
+With 1127acc4 on 22 cores of a shared host of that kind, one run each:
+
+| Variant | p99 in ms, 5 s windows from 35 s | Steal in them |
+|---|---|---|
+| 3,000 producers | 35, 34, 39, 50, **161** | 1, 0, 1, 4, **12%** |
+| Real-time processes take 20% of every core from about 46 to 50 s, in bursts of 20 ms | 43, 160, **1,240, 670, 102**, 33 | 0 to 1% |
+
+The second has the shape of the failed run above: seconds of lost processor time leave a backlog, which also spoils the next two windows. No leader moved for it. Its 160 ms
+preceded the bursts, at a generator lag of 36 ms. So the host is the probable cause of the 746 ms; that run's logs no longer exist.
+
+On 12 cores, `slow_leader` passed twice (worst p99 16 and 31 ms) and `graceful_stop` once (25 ms), with 311d4218. With ea1ff983 on 8 cores beside two other runs, `graceful_stop` passed
+three times (31 to 37 ms), and `slow_leader` failed three times, with 120 to 158 ms before its fault and a generator that was 39 to 54 ms late.
+
 **Rolling restart**, six processes in three racks, 120 groups, 1,500 Zipf appends/s, `cluster rolling-restart`, one run. When the command ended, the first rack led everything.
 The second had its half after 21 s. From 73 s on, the busiest node had at most 1.10 times the mean traffic. No append failed.
 

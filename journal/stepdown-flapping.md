@@ -44,7 +44,8 @@ The 12-server run also moved groups from three machines that were really slower:
 | `LinkProber` | Kept. The forced stepdown of a leader that cannot commit needs it |
 
 **A slow link now loses its groups after 4.25 s instead of 2.25 s** (150 kB/s, virtual time). With the fallback's 5 s it took 7.25 s. One timeout of 3 s for all candidates
-let 1 of 40 seeds of the overloaded disks move a group.
+let 1 of 40 seeds of the overloaded disks move a group. The two further seconds let the miss share move a quiet group first, through the same queue and to the node that
+then won the other elections. Such transfers now wait for the groups with slow commits.
 
 ## Loss on client links
 
