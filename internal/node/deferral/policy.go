@@ -48,8 +48,8 @@ type sample struct {
 // three to seven times their size in later reads, so slow writes alone, which any background work causes, are no reason.
 type policy struct {
 	walRate, flushRate, incompressibleRate load.RateMeter
-	// diskRate stays up to maxBandwidthError above the measured bandwidth during a deferral. The small reads of references
-	// lower that, so a deferral would otherwise prolong itself.
+	// diskRate is the measured bandwidth from before a deferral, up to maxBandwidthError times the current one. The small reads
+	// of references lower that, so a deferral would otherwise prolong itself. It does not keep a peak, which is an error.
 	diskRate float64
 
 	// isServingBackfill is a second reason to defer, which ends with the backfill.
@@ -65,11 +65,11 @@ func (p *policy) addSample(now time.Duration, current sample) {
 	p.walRate.UpdateOverPeriods(now, current.walBytes, rateRisePeriod, rateFallPeriod)
 	p.flushRate.UpdateOverPeriods(now, current.flush.TotalBytes, rateFallPeriod, rateFallPeriod)
 	p.incompressibleRate.UpdateOverPeriods(now, current.flush.IncompressibleBytes, rateFallPeriod, rateFallPeriod)
-	if !p.isDeferring && !p.isServingBackfill || current.diskBytesPerSecond > p.diskRate {
+	if !p.isDeferring && !p.isServingBackfill {
 		p.diskRate = current.diskBytesPerSecond
 	}
 	p.diskRate = min(p.diskRate, maxBandwidthError*current.diskBytesPerSecond)
-	demand := 2 * p.walRate.PerSecond / max(p.diskRate, 1)
+	demand := 2 * p.walRate.PerSecond / max(p.diskRate, current.diskBytesPerSecond, 1)
 	if !current.isThrottled {
 		demand = min(demand, 2*current.walBusyShare) // the measured bandwidth is too low on a node that is short of processors
 	}

@@ -119,3 +119,12 @@ func TestUnderestimatedBandwidthStartsNoDeferralWhileTheWALIsMostlyIdle(t *testi
 		require.Equal(t, isThrottled, p.isDeferring, "writes below a throttle are fast")
 	}
 }
+
+func TestBriefPeakOfTheMeasuredBandwidthEndsNoDeferral(t *testing.T) {
+	var m diskModel
+	m.runLoad(53, 5*time.Second)
+	peak := m.sample
+	peak.diskBytesPerSecond *= 3
+	m.addSample(m.now, peak)
+	require.Zero(t, m.runLoad(53, time.Minute))
+}

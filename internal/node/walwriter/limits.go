@@ -13,6 +13,9 @@ const walTargetSeconds = 4
 // full, and refuses the checkpoints that announce the deletions.
 const fullDiskFileCount = 4
 
+// targetFadeTime is how long the target falls after a deferral.
+const targetFadeTime = 10 * time.Second
+
 // busyPeriod is the time over which GetBusyShare is averaged.
 const busyPeriod = 400 * time.Millisecond
 
@@ -22,19 +25,31 @@ func (w *Writer) GetTargetBytes() int64 {
 	target := w.Limits.WALTargetBytes
 	switch {
 	case w.IsRetaining():
-		// All that a deferred flush costs is a base and a few small writes per replica and target, so the target
-		// takes most of the memory for unsynced batches.
-		target = max(target+target/2, w.Limits.UnsyncedBytes/4*3)
+		target = w.getDeferredTargetBytes()
 	case w.CatchUp.IsReceiving() && !w.isDiskFull: // a full disk cannot add the files that this takes
 		target += target / 2 // fewer segment syncs leave more disk time to the backfill
 	case w.GetTickCount() > uint64(walTargetSeconds*time.Second/process.TickInterval): // until then the rate is unknown
 		target = min(max(int64(w.getPositionRate())*walTargetSeconds, target/4), target)
 	}
-	target = max(target, w.getSecondBytes())
+	target = max(target, w.getSecondBytes(), w.getFadingTargetBytes())
 	if w.isDiskFull {
 		return min(target, fullDiskFileCount*w.Limits.WALGeometry.FileBytes) + 2*w.baseBytes
 	}
 	return target + 4*(w.baseBytes+w.stalledBytes)
+}
+
+// getDeferredTargetBytes takes most of the memory for unsynced batches. All that a deferred flush costs is a base and a few
+// small writes per replica and target.
+func (w *Writer) getDeferredTargetBytes() int64 {
+	return max(w.Limits.WALTargetBytes*3/2, w.Limits.UnsyncedBytes/4*3)
+}
+
+// getFadingTargetBytes lowers the target gradually after a deferral, or all replicas would write a base and sync at once.
+func (w *Writer) getFadingTargetBytes() int64 {
+	if w.deferredLiveBytes == 0 {
+		return 0
+	}
+	return int64(float64(w.deferredLiveBytes) * (1 - (w.Now()-w.deferralTime).Seconds()/targetFadeTime.Seconds()))
 }
 
 // getSecondBytes returns a second of writes, as far as memory allows. Every replica syncs its segments once per target,
@@ -72,6 +87,9 @@ func (w *Writer) CanSaveEntries() bool {
 func (w *Writer) SampleRates() {
 	if w.IsDue(time.Second, 0) {
 		w.byteRate.Update(w.Now(), w.position)
+	}
+	if w.IsRetaining() {
+		w.deferralTime, w.deferredLiveBytes = w.Now(), min(w.GetLiveBytes(), w.getDeferredTargetBytes())
 	}
 	w.recentRate.UpdateOverSecond(w.Now(), w.position)
 	w.busyRate.UpdateOverPeriods(w.Now(), int64(w.busyTime), busyPeriod, busyPeriod)

@@ -52,6 +52,9 @@ type Writer struct {
 	recentRate     load.RateMeter // follows a new load within a tick, whereas byteRate needs up to two seconds
 	busyTime       time.Duration  // of all writes, without their waits for the loop
 	busyRate       load.RateMeter
+	// deferredLiveBytes is the log's size at deferralTime, the last tick of a deferred flush.
+	deferredLiveBytes int64
+	deferralTime      time.Duration
 	// allowedBytes is the size from which the log is a backlog. It follows a falling target only as the log shrinks.
 	allowedBytes int64
 	// peakSecondBytes follows getSecondBytes in the same way, or throttled appends would raise the backlog further.
