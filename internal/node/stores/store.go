@@ -232,5 +232,7 @@ func (s *Manager) RefreshFromStore(g *group.Group) {
 func (s *Manager) NoteStoreError(g *group.Group, operation string, err error) {
 	if err != nil && !errors.Is(err, vfs.ErrDamaged) && !g.IsClosed {
 		s.Disk.RecordStoreError(g.ID, operation, err)
+		getState(g).hasObsoleteSegments = true // the operation may have failed to remove its new file too
+		g.Activate()
 	}
 }

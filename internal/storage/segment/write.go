@@ -99,9 +99,13 @@ func (s *Store) writeToOneFile(blocks []Block, usage *vfs.Usage) (remaining []Bl
 	})
 	if err != nil && isNew {
 		removeErr := s.removeIfPresent(filePath)
-		if removeErr == nil {
-			s.update(func() { s.forgetUnsyncedID(file.id) })
-		}
+		s.update(func() {
+			if removeErr == nil {
+				s.forgetUnsyncedID(file.id)
+			} else {
+				s.obsoleteIDs = append(s.obsoleteIDs, file.id)
+			}
+		})
 		return nil, errors.Join(err, removeErr)
 	}
 	s.update(func() {
