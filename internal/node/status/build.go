@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"pacelog/internal/ids"
@@ -15,12 +14,20 @@ import (
 // joinTimeout is the uptime after which a node without a cluster reports a problem.
 const joinTimeout = 30 * time.Second
 
-// GetReport describes this node, and the replicas for which includeReplica, if not nil, returns true.
+// GetReport describes this node, and the replicas for which includeReplica, if not nil, returns true. Many replicas take
+// several turns of the loop.
 func (r *Reporter) GetReport(includeReplica func(ids.Group) bool, done func(*Report)) {
-	r.Loop.Post(func() { done(r.BuildReport(includeReplica)) })
+	r.Loop.Post(func() { r.continueSurvey(r.Groups.ListGroups(), &replicaSurvey{includeReplica: includeReplica}, done) })
 }
 
+// BuildReport is GetReport in one turn.
 func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
+	survey := &replicaSurvey{includeReplica: includeReplica}
+	r.surveyReplicas(r.Groups.ListGroups(), survey)
+	return r.finishReport(survey)
+}
+
+func (r *Reporter) finishReport(survey *replicaSurvey) *Report {
 	health := r.Health.GetHealth()
 	report := &Report{
 		ID: r.Config.ID, Rack: r.Config.Rack, Version: r.Config.Version,
@@ -39,30 +46,11 @@ func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
 	report.Counters.LeaderChanges, report.Counters.HeldTransfers = maps.Clone(r.Counters.LeaderChanges), maps.Clone(r.Counters.HeldTransfers)
 	report.DiskFreeBytes, report.DiskTotalBytes = r.Disk.GetCapacity()
 	report.ActiveCount = len(r.Groups.ListActiveGroups())
-	unconfirmedCount := 0
-	for _, g := range r.Groups.ListGroups() {
-		if g.LedTerm != 0 {
-			report.LeaderCount++
-		}
-		report.MaxUncompactedBytes = max(report.MaxUncompactedBytes, g.GetCoverage().UncompactedBytes)
-		// Most nodes are learners of the metadata group for good, which no quorum waits for.
-		isMetadataLearner := g.ID == ids.MetadataGroup && g.Placement != nil &&
-			!slices.Contains(g.Placement.Voters, r.Config.ID)
-		if g.IsInQuorum() || isMetadataLearner {
-			report.QuorumCount++
-		}
-		if (!r.Rollback.IsVerified(g) || r.Rollback.IsUnconfirmedCopy(g)) && !r.Rollback.IsDiverged(g) {
-			unconfirmedCount++
-		} else if r.Rollback.IsVerified(g) && g.IsInStep() {
-			report.InStepCount++
-		}
-		if includeReplica != nil && includeReplica(g.ID) {
-			report.Replicas = append(report.Replicas, r.BuildReplicaReport(g))
-		}
-	}
+	report.LeaderCount, report.QuorumCount, report.InStepCount = survey.leaderCount, survey.quorumCount, survey.inStepCount
+	report.MaxUncompactedBytes, report.Replicas = survey.maxUncompactedBytes, survey.replicas
 	r.checkLostVoters()
-	report.NotReadyReason = r.findReadinessObstacle()
-	report.IsReady, report.AwaitsOnlyMoves = report.NotReadyReason == "", r.awaitsOnlyMoves(report.NotReadyReason)
+	report.NotReadyReason = r.findReadinessObstacle(survey)
+	report.IsReady, report.AwaitsOnlyMoves = report.NotReadyReason == "", r.awaitsOnlyMoves(report.NotReadyReason, survey)
 	if r.Health.GetDiskProblem() != "" {
 		report.HasDiskProblem = true
 		report.Problems = append(report.Problems, r.Health.GetDiskProblem())
@@ -95,8 +83,8 @@ func (r *Reporter) BuildReport(includeReplica func(ids.Group) bool) *Report {
 			report.Problems = append(report.Problems, fmt.Sprintf("at the address of node %d: %v", p.ID, mismatch))
 		}
 	}
-	if unconfirmedCount > 0 && report.Uptime > time.Second {
-		report.Problems = append(report.Problems, r.Rollback.DescribeUnconfirmed(unconfirmedCount))
+	if survey.unconfirmedCount > 0 && report.Uptime > time.Second {
+		report.Problems = append(report.Problems, r.Rollback.DescribeUnconfirmed(survey.unconfirmedCount))
 	}
 	return report
 }

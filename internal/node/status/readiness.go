@@ -64,7 +64,7 @@ func (r *Reporter) isGroupOffline(placement *controller.Group) bool {
 }
 
 // findReadinessObstacle returns why the node is not ready, or "".
-func (r *Reporter) findReadinessObstacle() string {
+func (r *Reporter) findReadinessObstacle(survey *replicaSurvey) string {
 	switch {
 	case r.Directory.GetCluster() == 0:
 		return "the node has not joined a cluster"
@@ -83,7 +83,7 @@ func (r *Reporter) findReadinessObstacle() string {
 	case r.isMetadataLearnerBehind():
 		return "the node is catching up: its replica of the metadata group is not in step"
 	}
-	if readyCount, requiredCount := r.countReadyReplicas(); readyCount != requiredCount {
+	if readyCount, requiredCount := survey.readyCount, r.Replicas.GetPlacedCount()+survey.leavingCount; readyCount != requiredCount {
 		return fmt.Sprintf("the node is catching up: %d of %d %s", readyCount, requiredCount, replicaCountSuffix)
 	}
 	for _, id := range r.lostVoters.unverified {
@@ -114,13 +114,8 @@ func (r *Report) HasObstacleBesidesReplicas() bool {
 
 // awaitsOnlyMoves computes Report.AwaitsOnlyMoves. The node decides that itself, because another node's view of a
 // move is of another moment than the report.
-func (r *Reporter) awaitsOnlyMoves(notReadyReason string) bool {
-	return strings.HasSuffix(notReadyReason, replicaCountSuffix) && len(r.lostVoters.unverified) == 0 &&
-		!slices.ContainsFunc(r.Groups.ListGroups(), func(g *group.Group) bool {
-			membership := g.GetCommittedMembership()
-			self, _ := membership.FindMember(g.GetSelf().ID)
-			return g.Placement != nil && (lacksSpareVoter(membership, g.Placement) || hasFullVote(membership, self) && !r.isVerifiedInStep(g))
-		})
+func (r *Reporter) awaitsOnlyMoves(notReadyReason string, survey *replicaSurvey) bool {
+	return strings.HasSuffix(notReadyReason, replicaCountSuffix) && len(r.lostVoters.unverified) == 0 && !survey.awaitsMoreThanMoves
 }
 
 // hasFullVote reports whether member was a voter before any joint change that membership is in.
@@ -150,23 +145,23 @@ func (r *Reporter) isMetadataLearnerBehind() bool {
 	return g != nil && g.Placement != nil && !slices.Contains(g.Placement.Voters, r.Config.ID) && g.GetLeader() != ids.NoNode && !g.IsInStep()
 }
 
-// countReadyReplicas requires the replicas that are placed on this node, and those that vote until they have moved.
-func (r *Reporter) countReadyReplicas() (readyCount, requiredCount int) {
-	requiredCount = r.Replicas.GetPlacedCount()
-	for _, g := range r.Groups.ListGroups() {
-		if g.Placement == nil {
-			continue
-		}
-		isPlaced := slices.Contains(g.Placement.Voters, r.Config.ID)
-		isLeaving := !isPlaced && g.IsVoter()
-		if isLeaving {
-			requiredCount++
-		}
-		if r.isVerifiedInStep(g) && (isLeaving || (isPlaced && r.isFullVoter(g))) {
-			readyCount++
-		}
+// addReadiness requires the replicas that are placed on this node, and those that vote until they have moved.
+func (r *Reporter) addReadiness(g *group.Group, survey *replicaSurvey) {
+	if g.Placement == nil {
+		return
 	}
-	return readyCount, requiredCount
+	isPlaced, isInStep := slices.Contains(g.Placement.Voters, r.Config.ID), r.isVerifiedInStep(g)
+	isLeaving := !isPlaced && g.IsVoter()
+	if isLeaving {
+		survey.leavingCount++
+	}
+	if isInStep && (isLeaving || (isPlaced && r.isFullVoter(g))) {
+		survey.readyCount++
+	}
+	membership := g.GetCommittedMembership()
+	if self, _ := membership.FindMember(g.GetSelf().ID); lacksSpareVoter(membership, g.Placement) || hasFullVote(membership, self) && !isInStep {
+		survey.awaitsMoreThanMoves = true
+	}
 }
 
 // isFullVoter reports whether the replica votes on every side of the committed membership. Until a joint
