@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"pacelog/internal/node/group"
 )
@@ -29,7 +30,8 @@ func findField(owner any, fieldPath string) reflect.Value {
 
 // accessGroupField is accessField for the state that the package packageName attaches to g.
 func accessGroupField[T any](g *group.Group, packageName, fieldPath string) *T {
-	states := *accessField[[]any](&g.Attachments, "values")
-	index := slices.IndexFunc(states, func(state any) bool { return fmt.Sprintf("%T", state) == "*"+packageName+".groupState" })
-	return accessField[T](states[index], fieldPath)
+	fields := *accessField[[]reflect.StructField](&group.Registry, "fields")
+	index := slices.IndexFunc(fields, func(field reflect.StructField) bool { return field.Type.String() == packageName+".groupState" })
+	states := reflect.NewAt(reflect.StructOf(fields), *accessField[unsafe.Pointer](&g.Attachments, "values"))
+	return accessField[T](states.Elem().Field(index).Addr().Interface(), fieldPath)
 }
