@@ -108,10 +108,11 @@ func fetchTopic(client *http.Client, url string) error {
 }
 
 // BenchmarkReconnect connects many producers to one node at once, while others append 5,000 records per
-// second and node. 667 is one of 60 servers' share of 40,000. The topic has 2,000 partitions.
+// second and node. 667 is one of 60 servers' share of 40,000, and 12,500 one of 12 servers' share of 150,000.
+// The topic has 2,000 partitions.
 func BenchmarkReconnect(b *testing.B) {
 	for _, protocol := range []string{kafkaProtocol, httpProtocol} {
-		for _, clientCount := range []int{667, 5000} {
+		for _, clientCount := range []int{667, 5000, 12500} {
 			b.Run(fmt.Sprintf("protocol=%s/clients=%d", protocol, clientCount), func(b *testing.B) {
 				startEnvironment(b, true).measureReconnect(protocol, clientCount)
 			})
