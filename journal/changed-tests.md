@@ -211,3 +211,6 @@ the two fixtures below that gained a miss share, had no second reader.
 | `TestRemovedStoreIsDeletedAfterItsLastUse` | It uses a real scheduler, because a store now has that of its disk | The same assertions |
 | `TestMalformedRequestClosesItsConnectionAndWritesNothing`, `TestNewerAPIVersionsGetsTheSupportedRange`, `TestProducersContinueAtAReusedSequence`, the audit's batch producer | Produce 13 and ApiVersions 5 are served | As strict: the unsupported version is 14, and a hand-built Produce has the topic ID or stays at version 12 |
 | `TestPacketLossOnClientLinksAloneMovesTheGroups` | It was an expected failure with 200 appends from 200 clients, all to one node. It now sends 600 appends/s to all nodes | Ten losses cannot be told from ten bad clients. The loss and the 10 s are the same, and the target must hold afterwards |
+| `TestTimestampLookupDoesNotSkipADamagedRange` | A read finds the damage. A purge did, by accident, because a follower's status took up to a second to reach the leader | The same assertions |
+| `TestGapFromWALDamageIsFilledByAnotherSurvivor` | It saves a base first, because a periodic one could repeat the entry that it damages | The same assertions |
+| `TestRefusedCommandsChangeNothing` | Its topic beyond the limit of replicas per node is five times as large, like that limit | As strict |

@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """Measure three local nodes with many mostly idle groups: idle CPU, a thin uniform load, a SIGKILL and a restart."""
 import argparse
+import io
 import json
 import os
-import re
 import signal
+import socket
+import struct
 import subprocess
 import sys
 import tempfile
@@ -48,9 +50,28 @@ class Cluster:
         except OSError:
             return None
 
-    def sum_metric(self, name):
-        pages = "".join(self.fetch_page(node, "/metrics") or "" for node in self.processes)
-        return sum(float(value) for value in re.findall(rf"^{name}(?:{{.*}})? (\S+)$", pages, re.M))
+    def list_leaders(self, node):
+        """Return the leader of each group from a Kafka Metadata v0 response, which the event loop does not build."""
+        request = struct.pack(">hhihi", 3, 0, 0, 0, 0)
+        with socket.create_connection((f"{self.options.network}.{node}", 9092)) as connection, connection.makefile("rb") as reader:
+            connection.sendall(struct.pack(">i", len(request)) + request)
+            response = reader.read(int.from_bytes(reader.read(4), "big"))
+        fields, leaders = io.BytesIO(response[4:]), []
+
+        def read_integer(size):
+            return int.from_bytes(fields.read(size), "big", signed=True)
+        for _ in range(read_integer(4)):
+            fields.read(4)
+            fields.read(read_integer(2) + 4)
+        for _ in range(read_integer(4)):
+            fields.read(2)
+            fields.read(read_integer(2))
+            for _ in range(read_integer(4)):
+                fields.read(6)
+                leaders.append(read_integer(4))
+                fields.read(4 * read_integer(4))
+                fields.read(4 * read_integer(4))
+        return leaders
 
     def are_ready(self, nodes=NODES, path="/readyz"):
         return all(self.fetch_page(node, path) is not None for node in nodes)
@@ -81,7 +102,9 @@ def measure_cluster(cluster, options):
     cluster.run_command("cluster", "init")
     wait_until(cluster.are_ready)
     start = time.time()
-    cluster.run_command("topic", "create", "events", "--policy", "delete", "--groups", str(options.groups))
+    for first in range(0, options.groups, options.topic_groups):
+        cluster.run_command("topic", "create", f"idle-{first}" if first else "events", "--policy", "delete",
+                            "--groups", str(min(options.topic_groups, options.groups - first)))
     wait_until(cluster.are_ready)
     result = {"groups": options.groups, "creation_s": round(time.time() - start, 1)}
     time.sleep(4)
@@ -90,7 +113,7 @@ def measure_cluster(cluster, options):
     bench = subprocess.Popen(cluster.pin_command(0, [
         options.binary, "bench", "events", "--json", "--brokers", ",".join(cluster.get_address(node, 9092) for node in NODES),
         "--rate", str(options.rate), "--skew", str(options.skew), "--keys", "100000", "--producers", "8", "--clients", "8",
-        "--tail-consumers", str(options.tail_consumers), "--duration", f"{options.steady_seconds + 2 * phase}s"]),
+        "--window", f"{options.window_seconds}s", "--tail-consumers", str(options.tail_consumers), "--duration", f"{options.steady_seconds + 2 * phase}s"]),
         stdout=subprocess.PIPE, stderr=open(f"{cluster.root}/bench.log", "w"))
     try:
         time.sleep(1)
@@ -98,10 +121,10 @@ def measure_cluster(cluster, options):
         result["rss_mib"] = int(open(f"/proc/{cluster.processes[1].pid}/statm").read().split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 20
         start = time.time()
         cluster.stop_node(3, options.graceful)
-        time.sleep(0.1)
-        wait_until(lambda: cluster.sum_metric("pacelog_cluster_groups_leaderless") == 0)
+        wait_until(lambda: set(cluster.list_leaders(1)) <= {1, 2})
         result["failover_s"] = round(time.time() - start, 2)
         time.sleep(max(0, start + phase - time.time()))
+        print(result, file=sys.stderr)
         cluster.start_node(3)
         result["ready_s"] = wait_until(lambda: cluster.are_ready([3]))
         output = bench.communicate()[0]
@@ -110,7 +133,7 @@ def measure_cluster(cluster, options):
     finally:
         bench.kill()
     result["p99_ms"] = [window["p99_ms"] for window in report["series"][0]["windows"]]
-    if report["delivery"]:
+    if options.tail_consumers:
         result["delivery_p99_ms"] = [window["p99_ms"] for window in report["delivery"]["windows"]]
     result["is_verified"] = bench.returncode == 0
     return result
@@ -120,9 +143,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary")
     parser.add_argument("--groups", type=int, default=20000)
+    parser.add_argument("--topic-groups", type=int, default=1000, help="per topic; only the first topic gets appends")
     parser.add_argument("--rate", type=int, default=2000)
     parser.add_argument("--skew", type=float, default=0)
     parser.add_argument("--tail-consumers", type=int, default=0)
+    parser.add_argument("--window-seconds", type=int, default=5)
     parser.add_argument("--idle-seconds", type=int, default=10)
     parser.add_argument("--steady-seconds", type=int, default=40, help="of load before the stop; the flush begins after 30")
     parser.add_argument("--phase-seconds", type=int, default=10, help="of load after the stop, and again after the restart")

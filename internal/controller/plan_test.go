@@ -64,7 +64,7 @@ func TestRefusedCommandsChangeNothing(t *testing.T) {
 		{create("..", 1, 3), CodeInvalidTopic, ".."},
 		{create("x", 0, 3), CodeInvalidPartitions, "count 0"},
 		{create("x", 1<<62, 3), CodeInvalidPartitions, "100000"},
-		{create("x", 9000, 3), CodeInvalidPartitions, "per node"},
+		{create("x", 45000, 3), CodeInvalidPartitions, "per node"},
 		{create("x", 1, 6), CodeInvalidReplicaCount, "count 6"},
 		{create("x", 1, 5), CodeInvalidReplicaCount, "majority"},
 		{configure("segment.bytes", "1GB"), CodeInvalidConfig, "segment.bytes"},

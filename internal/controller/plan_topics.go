@@ -14,7 +14,7 @@ import (
 // Limits on groups. Each replica costs memory and a directory on its node.
 const (
 	MaxGroups              = 100_000
-	MaxMeanReplicasPerNode = 5000
+	MaxMeanReplicasPerNode = 25_000
 )
 
 const defaultReplicaCount = 3

@@ -122,7 +122,7 @@ func (n *Node) connectComponents(config Config, environment Environment, disks *
 	})
 	n.batching.Init(n.process, batching.Dependencies{WAL: &n.wal, Peers: &n.peers})
 	n.groups.Init(n.process, group.Dependencies{
-		WAL: &n.wal, Peers: &n.peers, Rounds: &n.rounds, Producers: &n.producers, Health: &n.health,
+		WAL: &n.wal, Routes: &n.routes, Peers: &n.peers, Rounds: &n.rounds, Producers: &n.producers, Health: &n.health,
 		Metadata: &n.metadata,
 	})
 	n.routes.Init(n.process, routing.Dependencies{

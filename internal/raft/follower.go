@@ -129,7 +129,9 @@ func (g *Group) tickFollower(now time.Duration) {
 
 func (g *Group) handleLeaderMessage(from ids.Node, message *Message) {
 	f := &g.follower
-	g.leaveAsFollower()
+	if message.Kind != MessageQuiesce || message.Commit != g.commit || message.From != f.leaderID || !g.isQuiescent() {
+		g.leaveAsFollower()
+	}
 	if f.leaderID != message.From {
 		f.leaderID, f.leaderNode, f.leaderLink = message.From, from, g.host.GetLink(from)
 		g.hasHadLeader = true

@@ -107,13 +107,14 @@ func (g *Group) leaveAsLeader() {
 	}
 }
 
-// updateQuiescentFollower follows a reply that may have changed f.status.
-func (g *Group) updateQuiescentFollower(f *follower, message *Message) {
+// updateQuiescentFollower follows a reply that may have changed f.status from previous.
+func (g *Group) updateQuiescentFollower(f *follower, message *Message, previous Status) {
 	switch {
 	case !g.leader.isQuiescent:
 	case !f.quiescent.IsJoined() || !f.status.IsComplete || message.IsRejected:
 		g.EndQuiescence()
-	default:
+	case f.status != previous:
+		g.host.MarkDirty()
 		f.quiescent.Update(g.getQuiescentState(f.member.ID, f.status))
 	}
 }
@@ -121,7 +122,7 @@ func (g *Group) updateQuiescentFollower(f *follower, message *Message) {
 // joinAsFollower follows a MessageQuiesce. If the replica does not join, the next comparison of the sets fails.
 func (g *Group) joinAsFollower(message *Message) {
 	f := &g.follower
-	if g.role == Follower && g.hasLiveLeader() && g.commit == message.Commit && g.GetLastIndex() == g.commit &&
+	if !f.quiescent.IsJoined() && g.role == Follower && g.hasLiveLeader() && g.commit == message.Commit && g.GetLastIndex() == g.commit &&
 		f.leaderCommit == g.commit && g.GetTermAt(g.commit) == g.term && g.host.GetQuiescenceKey() != 0 {
 		f.quiescent.Join(&f.leaderLink.FollowedGroups, g.getQuiescentState(g.self.ID, g.status), g.host.Now())
 	}
@@ -184,14 +185,18 @@ func (g *Group) GetTickDeadline() time.Duration {
 	} else if d.received != nil || d.saved.dictionary != nil {
 		deadline = min(deadline, d.lastUse+3*dictionaryTimeout)
 	}
-	if g.role == Leader {
-		for _, f := range g.leader.followers {
-			if !f.lag.isPinned && f.lag.isWithin(now, inStepHysteresis) {
-				deadline = min(deadline, f.lag.caughtUpTime+inStepHysteresis)
-			}
+	return deadline
+}
+
+// GetInStepExpiry returns when Progress.WasInStep next ends for a follower of a quiescent leader.
+func (g *Group) GetInStepExpiry() time.Duration {
+	expiry := NoDeadline
+	for _, f := range g.leader.followers {
+		if !f.lag.isPinned && f.lag.isWithin(g.host.Now(), inStepHysteresis) {
+			expiry = min(expiry, f.lag.caughtUpTime+inStepHysteresis)
 		}
 	}
-	return deadline
+	return expiry
 }
 
 // UsesLink reports whether link leads to the replica's leader, or to one of its followers.

@@ -239,6 +239,7 @@ func (g *Group) handleFollowerReply(message *Message) {
 	if f == nil || f.isSelf {
 		return
 	}
+	previous := f.status
 	switch message.Kind {
 	case MessageHeartbeatReply:
 		f.lastHeard, f.status = g.host.Now(), message.Status
@@ -256,7 +257,7 @@ func (g *Group) handleFollowerReply(message *Message) {
 			g.handleAcknowledgement(f, message)
 		}
 	}
-	g.updateQuiescentFollower(f, message)
+	g.updateQuiescentFollower(f, message, previous)
 }
 
 func (g *Group) handleRejection(f *follower, message *Message) {

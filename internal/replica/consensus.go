@@ -126,6 +126,8 @@ func (r *Replica) ConfirmRound(startedRound uint64) uint64 {
 
 func (r *Replica) GetTickDeadline() time.Duration { return r.consensus.GetTickDeadline() }
 
+func (r *Replica) GetInStepExpiry() time.Duration { return r.consensus.GetInStepExpiry() }
+
 func (r *Replica) UsesLink(link *raft.Link) bool { return r.consensus.UsesLink(link) }
 
 func (r *Replica) EndQuiescence() { r.consensus.EndQuiescence() }

@@ -9,15 +9,16 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/process"
+	"pacelog/internal/raft"
 	"pacelog/internal/version"
 )
 
-// One tick activates up to maxActivationCount idle replicas for a common cause. Their elections take some milliseconds together,
-// so the others keep their latency when a node dies. Beyond activeCountTarget, it activates minActivationCount.
+// When a node dies or returns, idle replicas become active as others finish, so that the ticks stay short. The active set then
+// grows by about activationWindow. One tick activates between minActivationCount and maxActivationCount.
 const (
-	minActivationCount = 64
+	activationWindow   = 1024
+	minActivationCount = 32
 	maxActivationCount = 512
-	activeCountTarget  = 4096
 )
 
 // Scheduler moves replicas into and out of the active set.
@@ -26,6 +27,8 @@ type Scheduler struct {
 	Dependencies
 
 	conditions nodeConditions
+	hasBacklog bool          // of queued activations
+	baseCount  int           // the fewest active replicas since that backlog began
 	visitTime  time.Duration // of the last DeactivateReplicas
 }
 
@@ -50,6 +53,10 @@ func (s *Scheduler) getConditions() nodeConditions {
 
 // ActivateReplicas precedes all periodic work on the replicas.
 func (s *Scheduler) ActivateReplicas() {
+	activeCount := len(s.Groups.ListActiveGroups())
+	if !s.hasBacklog || activeCount < s.baseCount {
+		s.baseCount = activeCount
+	}
 	observed := s.Peers.ListActivePeers()
 	if s.IsDue(peers.SlowHeartbeatInterval, 0) {
 		observed = s.Peers.ListPeers() // a learner that returns may get sparse heartbeats at once
@@ -63,8 +70,13 @@ func (s *Scheduler) ActivateReplicas() {
 			s.Groups.QueueActivation(g)
 		}
 	}
-	s.Groups.ActivateQueuedGroups(min(max(activeCountTarget-len(s.Groups.ListActiveGroups()), minActivationCount), maxActivationCount))
-	s.Groups.ExpireTimers(maxActivationCount)
+	// The peers activate replicas of this node too, so each takes a part of the room.
+	roomCount := maxActivationCount
+	if s.hasBacklog {
+		roomCount = (activationWindow + s.baseCount - activeCount) / 4
+	}
+	s.hasBacklog = s.Groups.ActivateQueuedGroups(min(max(roomCount, minActivationCount), maxActivationCount))
+	s.Groups.ExpireTimers(maxActivationCount / 2)
 }
 
 // DeactivateReplicas follows all periodic work on the replicas.
@@ -86,16 +98,13 @@ func (s *Scheduler) DeactivateReplicas() {
 	})
 }
 
-// getDeadline returns the time before which no periodic work has anything to do for the replica, and who needs it then.
+// getDeadline returns the time before which no component has anything to do for a quiescent replica, and which one does then.
 func (s *Scheduler) getDeadline(g *group.Group) (deadline time.Duration, source any) {
-	if deadline = g.GetTickDeadline(); deadline == 0 {
-		return 0, g.Replica
-	}
 	if g.ID == ids.MetadataGroup || g.Config == nil || len(g.GetGaps()) > 0 || g.NeedsRefresh() || g.GetWaiterCount() > 0 ||
 		g.LedTerm != g.GetLeaderTerm() || g.HasNewMembership() || s.Disk.IsFull() {
 		return 0, g
 	}
-	source = g.Replica
+	deadline = raft.NoDeadline
 	for _, component := range s.Components {
 		if next := component.GetIdleDeadline(g); next < deadline {
 			if deadline, source = next, component; deadline <= s.Now() {

@@ -51,7 +51,7 @@ type Peers interface {
 
 // Groups is implemented by group.Table.
 type Groups interface {
-	ActivateQueuedGroups(maxCount int)
+	ActivateQueuedGroups(maxCount int) (hasMore bool)
 	DeactivateGroups(getDeadline func(*group.Group) (time.Duration, group.IdleTotals))
 	ExpireTimers(maxPinCount int)
 	GetIdleTotals() group.IdleTotals

@@ -25,7 +25,11 @@ func (s *Scheduler) CheckInvariants() error {
 			continue
 		}
 		totals.Add(s.computeTotals(g), 1)
-		if deadline, source := s.getDeadline(g); deadline < s.Now() && !g.HasQueuedActivation() {
+		deadline, source := s.getDeadline(g)
+		if g.GetTickDeadline() < deadline {
+			deadline, source = g.GetTickDeadline(), g.Replica
+		}
+		if deadline < s.Now() && !g.HasQueuedActivation() {
 			return fmt.Errorf("group %d is idle, but %T has had work for it since %v", g.ID, source, deadline)
 		}
 		if counted := g.GetCountedTotals(); counted != s.computeTotals(g) {

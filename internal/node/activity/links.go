@@ -5,11 +5,15 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/node/attachment"
+	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/quiescence"
 	"pacelog/internal/raft"
 	"pacelog/internal/wire"
 )
+
+// maxImmediateElectionCount elections at once delay the loop by about as much as any failover delays appends.
+const maxImmediateElectionCount = 2048
 
 // linkIdentity is the part of a raft.Link whose change ends the quiescence of its groups.
 type linkIdentity struct {
@@ -32,24 +36,41 @@ type peerState struct {
 
 var peerKey = attachment.Register[peerState](&peers.Registry)
 
-// observeLink queues the followers of a changed peer first, because their groups may need a leader.
 func (s *Scheduler) observeLink(p *peers.Peer) {
 	state, link := peerKey.Get(p.Attachments), &p.Link
 	if identity := getLinkIdentity(link); identity != state.identity {
 		state.identity = identity
-		for _, isLeader := range [...]bool{false, true} {
-			for _, g := range s.Groups.ListGroups() {
-				if (g.LedTerm != 0) == isLeader && g.IsIdle() && g.UsesLink(link) {
-					s.Groups.QueueActivation(g)
-				}
-			}
-		}
+		s.queueLinkUsers(link)
 	}
 	if s.Now()-state.followedCheckTime > link.GetHeartbeatTimeout() && link.FollowedGroups.GetMemberCount() > 0 {
 		link.RequestDelayProbe() // Link.QueueDelay needs an outstanding request
 	}
 	s.expireSet(link, &link.LedGroups, &state.ledCheckTime)
 	s.expireSet(link, &link.FollowedGroups, &state.followedCheckTime)
+}
+
+// queueLinkUsers takes followers first, because their groups may need a leader, and among them those with recent appends.
+func (s *Scheduler) queueLinkUsers(link *raft.Link) {
+	var unused, leaders []*group.Group
+	for _, g := range s.Groups.ListGroups() {
+		switch {
+		case !g.IsIdle() || !g.UsesLink(link):
+		case g.LedTerm != 0:
+			leaders = append(leaders, g)
+		case g.ByteRate.PerSecond == 0:
+			unused = append(unused, g)
+		default:
+			s.Groups.QueueActivation(g)
+		}
+	}
+	if len(unused) <= maxImmediateElectionCount {
+		for _, g := range unused {
+			g.Activate()
+		}
+	}
+	for _, g := range append(unused, leaders...) {
+		s.Groups.QueueActivation(g)
+	}
 }
 
 // expireSet returns the members of a set that is no longer compared to their own heartbeats and timeouts.

@@ -58,7 +58,6 @@ type Peers interface {
 type Groups interface {
 	FindGroup(id ids.Group) *group.Group
 	ListActiveGroups() []*group.Group
-	ListGroups() []*group.Group
 }
 
 // Routes is implemented by routing.Table.

@@ -34,7 +34,7 @@ func (c *Coordinator) HasUnfillableGap(g *group.Group) bool {
 // DescribeUnfillableGaps returns at most one sentence.
 func (c *Coordinator) DescribeUnfillableGaps() []string {
 	var affected []*group.Group
-	for _, g := range c.Groups.ListGroups() {
+	for _, g := range c.Groups.ListActiveGroups() {
 		if g.Placement != nil && c.HasUnfillableGap(g) {
 			affected = append(affected, g)
 		}

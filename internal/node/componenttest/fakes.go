@@ -78,6 +78,7 @@ func (*groupHost) AddSyncWaiter(walwriter.SyncWaiter)         {}
 func (*groupHost) BeginRecord(byte, uint64) *wire.Writer      { return &wire.Writer{} }
 func (*groupHost) EndRecord(bool) int                         { return 0 }
 func (*groupHost) AdvanceEpoch()                              {}
+func (*groupHost) HasLiveRemoteLeader(ids.Group) bool         { return false }
 func (*groupHost) GetEpoch() uint64                           { return 1 }
 func (*groupHost) GetQuiescenceKey() uint64                   { return 0 }
 func (*groupHost) ReserveTableMemory(*group.Group, int) error { return nil }

@@ -40,7 +40,7 @@ func NewFixture(t testing.TB) *Fixture {
 		f.Peers.nodes = append(f.Peers.nodes, added)
 	}
 	f.Groups.Init(f.Context, group.Dependencies{
-		WAL: f.host, Peers: f.Peers, Rounds: f.host, Producers: f.host, Health: f.host, Metadata: f.host,
+		WAL: f.host, Peers: f.Peers, Rounds: f.host, Routes: f.host, Producers: f.host, Health: f.host, Metadata: f.host,
 	})
 	f.RunFor(time.Second) // components take the time 0 for "never"
 	return f

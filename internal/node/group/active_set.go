@@ -12,10 +12,12 @@ import (
 // IdleTotals. Every event that changes a replica calls Activate, and package activity decides when it is idle again.
 
 const (
-	// SweepInterval is the longest time for which a replica stays idle. It is active in each tick in which
+	// SweepInterval is the longest time for which a leader stays idle. It is active in each tick in which
 	// IsDue(SweepInterval, ID) holds, so work with a multiple of that period needs no deadline.
 	SweepInterval  = 10 * time.Second
 	sweepTickCount = uint64(SweepInterval / process.TickInterval)
+	// followerSweepFactor lengthens it for the other replicas.
+	followerSweepFactor = 3
 	// minActiveTickCount lets each process.Scan, and all work with a period up to 100 ms, visit an activated replica.
 	minActiveTickCount = process.MaxScanTickCount
 )
@@ -52,10 +54,11 @@ type activity struct {
 // idleTimer says when an idle replica becomes active by itself. A pass over 20,000 of them reads no replica and takes
 // some 40 µs, which costs less than keeping them in order by three criteria.
 type idleTimer struct {
-	deadline  time.Duration
-	sweepTick uint64
-	pin       walwriter.Pin
-	group     *Group
+	deadline     time.Duration
+	tickDeadline time.Duration // of consensus, which needs no other periodic work
+	sweepTick    uint64
+	pin          walwriter.Pin
+	group        *Group
 }
 
 // shardActivity belongs to a Shard, because its thread activates replicas.
@@ -144,7 +147,7 @@ func (t *Table) QueueActivation(g *Group) {
 func (g *Group) HasQueuedActivation() bool { return g.activity.isQueued }
 
 // ActivateQueuedGroups activates up to maxCount replicas, in the order of QueueActivation.
-func (t *Table) ActivateQueuedGroups(maxCount int) {
+func (t *Table) ActivateQueuedGroups(maxCount int) (hasMore bool) {
 	queue := t.active.queue
 	count := min(maxCount, len(queue))
 	for _, g := range queue[:count] {
@@ -153,6 +156,7 @@ func (t *Table) ActivateQueuedGroups(maxCount int) {
 	}
 	clear(queue[:count])
 	t.active.queue = queue[count:]
+	return count < len(queue)
 }
 
 // ExpireTimers activates the replicas whose deadline or sweep has come, and up to maxPinCount of those that keep more of the WAL
@@ -170,25 +174,40 @@ func (t *Table) ExpireTimers(maxPinCount int) {
 			if g := timer.group; isPinOld || now > timer.deadline || tickCount >= timer.sweepTick {
 				g.activity.activationTick = t.GetVisitedTickCount()
 				g.leaveIdleState()
-			} else if timer.pin.Sequence < t.active.oldestPin.Sequence {
+			} else if (now <= timer.tickDeadline || timer.tickReplica()) && timer.pin.Sequence < t.active.oldestPin.Sequence {
 				t.active.oldestPin = timer.pin
 			}
 		}
 	}
 }
 
+// tickReplica reports whether the replica is still idle. Otherwise another timer has taken the place of t.
+func (t *idleTimer) tickReplica() bool {
+	g := t.group
+	if g.Tick(math.MaxInt); g.GetTickDeadline() <= g.Now() {
+		g.Activate()
+	}
+	if g.activity.isIdle {
+		t.tickDeadline = g.GetTickDeadline()
+	}
+	return g.activity.isIdle
+}
+
 // GetOldestIdlePin covers the replicas that were idle after the last ExpireTimers. Its Sequence is the maximum without any.
 func (t *Table) GetOldestIdlePin() walwriter.Pin { return t.active.oldestPin }
 
-// DeactivateGroups offers the replicas that have not changed for some ticks to getDeadline. Each becomes idle until the time
+// DeactivateGroups offers the quiescent replicas that have not changed for some ticks to getDeadline. Each becomes idle until the time
 // that it returns, unless that has passed.
 func (t *Table) DeactivateGroups(getDeadline func(*Group) (time.Duration, IdleTotals)) {
 	now, tickCount := t.Now(), t.GetTickCount()
 	for _, shard := range t.shards {
 		s, keptCount := &shard.activity, 0
 		for _, g := range shard.ListActiveGroups() {
-			deadline := time.Duration(0)
+			var deadline, tickDeadline time.Duration
 			if tickCount-g.activity.activationTick >= minActiveTickCount && !g.isDirty {
+				tickDeadline = g.GetTickDeadline()
+			}
+			if tickDeadline > now {
 				deadline, g.activity.totals = getDeadline(g)
 			}
 			if deadline <= now {
@@ -196,9 +215,13 @@ func (t *Table) DeactivateGroups(getDeadline func(*Group) (time.Duration, IdleTo
 				keptCount++
 				continue
 			}
-			sweepTick := tickCount + sweepTickCount - (tickCount+uint64(g.ID))%sweepTickCount
+			period := sweepTickCount
+			if g.LedTerm == 0 {
+				period *= followerSweepFactor
+			}
+			sweepTick := tickCount + period - (tickCount+uint64(g.ID))%period
 			g.activity.isIdle, g.activity.timerIndex = true, len(s.timers)
-			s.timers, s.isChanged = append(s.timers, idleTimer{deadline, sweepTick, g.Pin, g}), true
+			s.timers, s.isChanged = append(s.timers, idleTimer{deadline, tickDeadline, sweepTick, g.Pin, g}), true
 			s.totals.Add(g.activity.totals, 1)
 			if !g.activity.hasRate && !g.hasZeroRate() {
 				g.activity.hasRate, t.active.ratedGroups = true, append(t.active.ratedGroups, g)

@@ -17,6 +17,7 @@ type Dependencies struct {
 	WAL       WAL
 	Peers     Peers
 	Rounds    Rounds
+	Routes    Routes
 	Producers Producers
 	Health    Health
 	Metadata  Metadata
@@ -65,6 +66,11 @@ type MessageSender interface {
 type Rounds interface {
 	AdvanceEpoch()
 	GetEpoch() uint64
+}
+
+// Routes is implemented by routing.Table.
+type Routes interface {
+	HasLiveRemoteLeader(id ids.Group) bool
 }
 
 // Producers is implemented by producers.Manager.

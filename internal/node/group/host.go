@@ -12,6 +12,9 @@ import (
 	"pacelog/internal/wire"
 )
 
+// leaderContactTimeout is how long after the start a replica waits for the first message of a leader that has announced itself.
+const leaderContactTimeout = 5 * time.Second
+
 // The methods of replica.Host may run on the thread of the replica's shard. They change the node only through the Shard.
 
 func (g *Group) Now() time.Duration { return g.table.Now() }
@@ -29,6 +32,10 @@ func (g *Group) GetLink(node ids.Node) *raft.Link {
 }
 
 func (g *Group) GetElectionPriority() raft.ElectionPriority {
+	// After a restart, the pre-votes of all replicas would activate every idle replica of the peers at once.
+	if !g.HasHadLeader() && g.Now()-g.table.GetStartTime() < leaderContactTimeout && g.table.Routes.HasLiveRemoteLeader(g.ID) {
+		return raft.Ineligible
+	}
 	return g.table.Health.GetElectionPriority()
 }
 
@@ -52,8 +59,15 @@ func (g *Group) GetOpenSequence() uint64 { return g.table.WAL.GetOpenSequence() 
 func (g *Group) AddOmittedBytes(byteCount int) { g.getShard().output.wal.AddOmittedBytes(byteCount) }
 
 func (g *Group) MarkDirty() {
-	if !g.isDirty {
+	if !g.isDirty || g.activity.isIdle {
 		g.Activate()
+		g.RequestSettling()
+	}
+}
+
+// RequestSettling is MarkDirty for an event that gives periodic work nothing to do.
+func (g *Group) RequestSettling() {
+	if !g.isDirty {
 		s := g.getShard()
 		g.isDirty, s.dirtyGroups = true, append(s.dirtyGroups, g)
 		s.AddWork(1)

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"time"
 
 	"pacelog/internal/batch"
@@ -81,7 +82,10 @@ func (t *Table) GetMissingGroupError(id ids.Group) error {
 }
 
 // HasNewMembership reports that TickSharedGroups has yet to see the membership.
-func (g *Group) HasNewMembership() bool { return g.sharedMembership != g.GetMembership() }
+func (g *Group) HasNewMembership() bool {
+	membership := g.GetMembership()
+	return g.sharedMembership == nil || g.sharedMembership != membership && !slices.Equal(g.sharedMembership.Members, membership.Members)
+}
 
 // TickSharedGroups tells the peer table which nodes vote in a group together with this one.
 func (t *Table) TickSharedGroups() {

@@ -98,8 +98,10 @@ func (g *Group) setBaseBytes(size int) {
 // HandleWALSync implements walwriter.SyncWaiter.
 func (g *Group) HandleWALSync(sequence uint64) {
 	if !g.IsClosed {
-		g.HandleSynced(sequence)
-		g.MarkDirty()
+		// An idle replica has only saved its commit index, which nothing waits for.
+		if g.HandleSynced(sequence); !g.IsIdle() {
+			g.MarkDirty()
+		}
 	}
 }
 

@@ -148,12 +148,13 @@ func (s *Service) isCatalogSettled() bool {
 
 // selectConfirmingGroup prefers a leader without an open request, so that a silent one delays nothing.
 func (s *Service) selectConfirmingGroup(topic *controller.Topic) (group ids.Group, leader ids.Node) {
+	const maxCandidateCount = 64 // once all leaders are asked, each poll would scan the whole topic
 	leader, firstIndex := ids.NoNode, s.Random.IntN(len(topic.Groups))
 	for index := range topic.Groups {
 		candidate := topic.Groups[(firstIndex+index)%len(topic.Groups)]
 		if view := s.Indirect.GetClientGroupView(candidate); view.Leader != ids.NoNode {
 			group, leader = candidate, view.Leader
-			if !s.checks.isLeaderAsked[leader] {
+			if !s.checks.isLeaderAsked[leader] || index >= maxCandidateCount {
 				break
 			}
 		}

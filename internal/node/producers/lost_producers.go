@@ -33,6 +33,7 @@ func (m *Manager) CollectProducers(g *group.Group, donors []Donor, states []repl
 	store.RetrySources()
 	if len(donors) > 0 { // their files may be deleted next
 		store.StartFullVerification()
+		g.Activate()
 	}
 	var err error
 	m.WaitUntil(func() bool {
@@ -83,7 +84,7 @@ func (m *Manager) RepairProducers(g *group.Group, donors []Donor, done func(erro
 
 // DescribeLostProducers returns at most one sentence.
 func (m *Manager) DescribeLostProducers() []string {
-	for _, g := range m.Groups.ListGroups() {
+	for _, g := range m.Groups.ListActiveGroups() {
 		if store := g.GetProducerStore(); g.LedTerm != 0 && g.Placement != nil && store.HasGaps() &&
 			store.HasTriedSources() {
 			return []string{fmt.Sprintf("group %s refuses idle producers because no reachable replica holds their state; "+

@@ -79,7 +79,12 @@ func (d *Driver) handleMessage(p *peers.Peer, id ids.Group, message *raft.Messag
 func stepMessage(g *group.Group, from *peers.Peer, message *raft.Message, health ShardHealth) {
 	message.Entries = health.LimitFollowerEntries(message.Entries)
 	g.Step(from.ID, message)
-	g.MarkDirty()
+	// Such heartbeats only confirm a read. Consensus calls MarkDirty if one ends the quiescence.
+	if g.IsIdle() && (message.Kind == raft.MessageQuiesce || message.Kind == raft.MessageHeartbeatReply) {
+		g.RequestSettling()
+	} else {
+		g.MarkDirty()
+	}
 }
 
 // isExempt lets small control entries through a full WAL, because they are what frees a full disk.

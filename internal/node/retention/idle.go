@@ -21,15 +21,15 @@ type decisionSchedule struct {
 	agingTime time.Duration
 }
 
-// decisionInput is all that a decision for a topic without compaction depends on, besides the time.
+// decisionInput is all that a decision for a topic without compaction or transactions depends on, besides the time.
 type decisionInput struct {
-	commitIndex uint64
-	coverage    *segment.Coverage
-	config      controller.TopicConfig
+	logStart int64
+	coverage *segment.Coverage
+	config   controller.TopicConfig
 }
 
 func getDecisionInput(g *group.Group) decisionInput {
-	return decisionInput{g.GetCommitIndex(), g.GetCoverage(), *g.Config}
+	return decisionInput{g.GetState().LogStart, g.GetCoverage(), *g.Config}
 }
 
 // startDecision reports whether a leader's decision, or a follower's sample, is due.
@@ -78,7 +78,13 @@ func (p *Planner) getChangeTime(g *group.Group) time.Duration {
 	switch schedule := &local.schedule; {
 	case g.LedTerm == 0:
 		return changeTime
-	case schedule.settledTick == 0 || schedule.input != getDecisionInput(g) || config.Compact && schedule.settledTick <= g.GetChangeTick():
+	case config.Compact || len(g.ListProposedTransactions()) > 0:
+		if schedule.settledTick <= g.GetChangeTick() {
+			return 0
+		}
+	case !hasStoredRecords(g):
+		return changeTime
+	case schedule.settledTick == 0 || schedule.input != getDecisionInput(g):
 		return 0
 	}
 	pollFor(config.Compact && state.PurgeCandidate > state.PurgePoint, config.DeleteRetentionMillis)

@@ -96,7 +96,7 @@ func (d *Detector) StopReplica(g *group.Group) {
 
 func (d *Detector) DescribeDivergence() (problems []string) {
 	var names []string
-	for _, g := range d.Groups.ListGroups() {
+	for _, g := range d.Groups.ListActiveGroups() {
 		if d.IsDiverged(g) && g.Placement != nil {
 			names = append(names, g.Placement.GetName())
 		} else if d.IsDiverged(g) {

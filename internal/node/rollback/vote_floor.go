@@ -20,6 +20,7 @@ const (
 	methodGetVoterStates = "node.voter-states"
 	voterPollInterval    = 100 * time.Millisecond
 	voterPollTimeout     = 2 * time.Second
+	voterStatesPerTurn   = 2048
 	// After voteFloorTimeout, a directory that is no copy keeps only the floor that an answering voter's log sets.
 	// floor_holder.go bounds that.
 	voteFloorTimeout = 5 * time.Second
@@ -60,8 +61,16 @@ func (d *Detector) getVoterState(g *group.Group) voterState {
 
 // serveVoterStates answers only an accepted boot, so no other process with the caller's ID can extend these logs.
 func (d *Detector) serveVoterStates(payload []byte, reply func([]byte)) {
-	var w wire.Writer
-	for r := (wire.Reader{Buffer: payload}); len(r.Buffer) > 0 && r.Err == nil; {
+	d.encodeVoterStates(&wire.Reader{Buffer: payload}, &wire.Writer{}, reply)
+}
+
+// encodeVoterStates lets other work run after each voterStatesPerTurn.
+func (d *Detector) encodeVoterStates(r *wire.Reader, w *wire.Writer, reply func([]byte)) {
+	for count := 0; len(r.Buffer) > 0 && r.Err == nil && !d.IsStopped(); count++ {
+		if count == voterStatesPerTurn {
+			d.Loop.After(time.Millisecond, func() { d.encodeVoterStates(r, w, reply) })
+			return
+		}
 		if g := d.Groups.FindGroup(ids.Group(r.GetUint())); g != nil {
 			state := d.getVoterState(g)
 			state.logEnd = g.GetProtectedEnd()
@@ -70,10 +79,12 @@ func (d *Detector) serveVoterStates(payload []byte, reply func([]byte)) {
 			} {
 				w.PutUint(field)
 			}
-			state.membership.Encode(&w)
+			state.membership.Encode(w)
 		}
 	}
-	reply(w.Buffer)
+	if !d.IsStopped() { // a stopped node has no replicas, which the caller would take for empty logs
+		reply(w.Buffer)
+	}
 }
 
 // decodeVoterStates returns nil for a malformed payload.

@@ -201,6 +201,12 @@ func (t *Table) HandleAnnouncement(p *peers.Peer, r *wire.Reader) {
 // FindRoute returns the last announcement of a group, or nil. The result is immutable.
 func (t *Table) FindRoute(id ids.Group) *Route { return t.entries[id] }
 
+// HasLiveRemoteLeader reports that a live peer has announced itself as the group's leader. Any shard may call it.
+func (t *Table) HasLiveRemoteLeader(id ids.Group) bool {
+	leader := t.GetGroupView(id).Leader
+	return leader != ids.NoNode && leader != t.Config.ID
+}
+
 // RepeatAnnouncements sends all of this node's announcements to p at the next tick.
 func (t *Table) RepeatAnnouncements(p *peers.Peer) {
 	if state := getPeerState(p); !state.needsAnnouncements {

@@ -9,7 +9,7 @@ import (
 	"pacelog/internal/raft"
 )
 
-// GetIdleDeadline implements activity.Component. Consensus has the deadline at which a follower leaves the in-step set.
+// GetIdleDeadline implements activity.Component.
 func (t *Table) GetIdleDeadline(g *group.Group) time.Duration {
 	entry := t.entries[g.ID]
 	if g.LedTerm == 0 {
@@ -23,5 +23,5 @@ func (t *Table) GetIdleDeadline(g *group.Group) time.Duration {
 		!slices.Equal(entry.View.InStep, t.listInStepNodes(buffer[:0], g, entry)) {
 		return 0
 	}
-	return raft.NoDeadline
+	return g.GetInStepExpiry()
 }

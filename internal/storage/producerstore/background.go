@@ -51,6 +51,13 @@ func (s *Store) Tick() {
 	s.verifyNextBlocks()
 }
 
+// HasWork reports whether Tick has anything to do, other than the periodic verification of a run.
+func (s *Store) HasWork() bool {
+	return !s.isLoaded || s.isBusy || s.isVerifyingAll || s.merge != nil || s.verification != nil || s.HasGaps() ||
+		len(s.obsoleteNames)+len(s.unwritten)+len(s.suspendedRuns)+len(s.lookups) > 0 || len(s.selectMergeInputs()) > 0 ||
+		slices.ContainsFunc(s.runs, func(held *run) bool { return held.verifyTime == 0 })
+}
+
 func (s *Store) startWork() {
 	// Each failed write adds names, so writes stop on a disk that fails both.
 	const maxObsoleteCount = 1024

@@ -118,4 +118,9 @@ var mutations = []mutation{
 	{"keep-abandoned-transaction", []edit{{"node/transactions", "if e.isOngoing() && (now >= e.deadline ||", "if false && (now >= e.deadline ||"}}},
 	{"recover-without-scanned-transactions", []edit{{"replica", "r.adoptScannedTransactions(states)", ""}}},
 	{"trust-recovered-coordinator", []edit{{"node/transactions", "if e.predatesRecovery {", "if false {"}}},
+	{"stay-idle-when-a-link-changes", []edit{{"node/activity", "s.queueLinkUsers(link)", ""}}},
+	{"stay-idle-during-a-store-job", []edit{{"node/stores", "state.storeUseCount++\n\tg.Activate()", "state.storeUseCount++"}}},
+	{"stay-idle-beyond-the-deadline", []edit{{"node/group", "now > timer.deadline || ", ""}}},
+	{"trust-a-different-digest", []edit{{"node/activity", "expected.Compare(new(set.GetDigests()))\n\ts.end", "quiescence.Mask(0)\n\ts.end"}}},
+	{"release-wal-of-idle-replicas", []edit{{"node/replicas", "pin.Sequence < oldestPin.Sequence {\n\t\toldestPin = pin", "false {\n\t\toldestPin = pin"}}},
 }
