@@ -30,8 +30,10 @@ func (c *coldSelection) collectPart(index, limitBytes, collectedBytes int, isFir
 	r, s := c.read, c.read.service
 	g, part := r.parts[index].group, &r.request.Groups[index]
 	if c.maxBytes == 0 {
-		// The next response is read ahead before this one has released its own read-aheads.
-		c.maxBytes = min(s.CatchUp.TakeReplayBytes(), s.Limits.ColdReadBytes/2)
+		if c.maxBytes = s.CatchUp.TakeReplayBytes(); len(r.parts) > 1 {
+			// Earlier parts are read ahead while later ones still hold their read-aheads.
+			c.maxBytes = min(c.maxBytes, s.Limits.ColdReadBytes/2)
+		}
 		for later := index; later < len(r.parts) && len(s.readAheads) > 0; later++ {
 			c.readyBytes += c.getReadyBytes(later)
 		}
