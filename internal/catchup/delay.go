@@ -68,9 +68,8 @@ func (d *delayEstimator) getBaseRoundTrip(now time.Duration) time.Duration {
 	return d.getMedian(now, func(path *pathDelay) time.Duration { return path.baseline })
 }
 
-// takeOwnDelay is called in each tick with the results of getQueueDelay and getBaseRoundTrip, and returns the part that bulk transfers may have caused.
-// Jitter of any size can be learned, because it spares some samples and a standing queue spares none.
-func (d *delayEstimator) takeOwnDelay(queueDelay, baseRoundTrip time.Duration, areWindowsSmall bool) time.Duration {
+// updateJitter is called in each tick with the results of getQueueDelay and getBaseRoundTrip.
+func (d *delayEstimator) updateJitter(queueDelay, baseRoundTrip time.Duration, areWindowsSmall bool) {
 	d.hasSample = false
 	if !areWindowsSmall { // jitter is relative to the baselines, which a transfer lets fall to the very lowest samples
 		d.jitter += max(d.baseRoundTrip-baseRoundTrip, 0)
@@ -85,7 +84,18 @@ func (d *delayEstimator) takeOwnDelay(queueDelay, baseRoundTrip time.Duration, a
 		d.smallTickCount = 0
 		d.jitter = min(d.jitter-d.jitter/2048, 2*d.meanDelay) // a window that shrinks again measures it anew
 	}
-	return max(queueDelay-d.jitter, min(slices.Min(d.lowestDelays[:]), queueDelay))
+}
+
+// getStandingDelay returns the part of queueDelay that no recent sample has escaped. Jitter spares some samples.
+func (d *delayEstimator) getStandingDelay(queueDelay time.Duration) time.Duration {
+	return min(slices.Min(d.lowestDelays[:]), queueDelay)
+}
+
+// getOwnDelay returns the part of queueDelay that bulk transfers may have caused. The further the jitter exceeds budget, the
+// less one tick's delay says about that.
+func (d *delayEstimator) getOwnDelay(queueDelay, budget time.Duration) time.Duration {
+	trust := min(float64(budget)/float64(max(d.jitter, 1)), 1)
+	return max(time.Duration(trust*trust*float64(queueDelay-d.jitter)), d.getStandingDelay(queueDelay))
 }
 
 func (d *delayEstimator) getMedian(now time.Duration, getValue func(*pathDelay) time.Duration) time.Duration {

@@ -141,7 +141,7 @@ func (e *Engine) TakeReplayBytes() int { return e.pacer.takeReplayBytes(e.loop.N
 // HandleTick is called every 25 ms.
 func (e *Engine) HandleTick(current load.Load) {
 	now := e.loop.Now()
-	e.pacer.adjustLimits(now, current, e.sender.sentBytes, e.receiver.totals.ReceivedBytes, e.receiver.areDisksBacklogged())
+	e.pacer.adjustLimits(now, current, e.walDisk.GetLatencyFactor(), e.sender.sentBytes, e.receiver.totals.ReceivedBytes, e.receiver.areDisksBacklogged())
 	e.receiver.handleTick(now)
 	e.sender.handleTick(now)
 	e.sender.reportLateness(now, e.walDisk)

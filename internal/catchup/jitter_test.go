@@ -19,7 +19,8 @@ func TestJitterDoesNotHoldTheWindowAtItsMinimum(t *testing.T) {
 		queue := time.Duration(max(0, w.bytes-1<<20) / linkBytesPerSecond * float64(time.Second))
 		jitter := time.Duration(random.ExpFloat64() * float64(7*time.Millisecond))
 		w.wasFull = true
-		w.adjustSize(estimator.takeOwnDelay(queue+jitter, 0, w.isSmall()), targetDelay)
+		estimator.updateJitter(queue+jitter, 0, w.isSmall())
+		w.adjustSize(estimator.getOwnDelay(queue+jitter, targetDelay), targetDelay)
 		totalBytes += w.bytes
 	}
 	require.InDelta(t, 1<<20, totalBytes/tickCount, 512<<10, "the path holds 1 MiB, and each further MiB is a queue of 10 ms")

@@ -111,17 +111,17 @@ func TestQueueDelayIgnoresOneBusyPeerAndFollowsPathChanges(t *testing.T) {
 
 func TestReplayLimitFollowsBurstsOfQueueing(t *testing.T) {
 	const targetDelay = 4 * time.Millisecond
-	limit := newPacer(0)
+	limit := newPacer(0).replay
 	adjustRepeatedly := func(burstDelay time.Duration) float64 {
 		for tick := range 400 {
-			limit.wasReplayUsed = true
+			limit.idleTickCount = 0
 			if tick%10 == 0 {
-				limit.adjustReplayBytes(burstDelay, targetDelay)
+				limit.adjustBytes(burstDelay, targetDelay)
 			} else {
-				limit.adjustReplayBytes(0, targetDelay)
+				limit.adjustBytes(0, targetDelay)
 			}
 		}
-		return limit.replayBytes
+		return limit.bytes
 	}
 	require.EqualValues(t, maxReplayBytes, adjustRepeatedly(time.Millisecond))
 	require.EqualValues(t, minReplayBytes, adjustRepeatedly(30*time.Millisecond))

@@ -68,6 +68,7 @@ type receiver struct {
 	running          []*backfill             // those with a stream, least recently requested first
 	sourceSpeeds     map[ids.Node]*sourceSpeed
 	retrialCount     int // of slow sources, in this catch-up
+	splitRetryCount  int // likewise; see splitRetryDelay
 	lastStreamID     uint64
 	remainingBytes   int64 // as of the last tick
 	unwrittenBytes   int64
@@ -138,10 +139,7 @@ func (r *receiver) handleTick(now time.Duration) {
 	}
 	r.sendExternalRequests()
 	if len(r.backfills) == 0 || now == r.tickTime {
-		r.tickTime, r.meter, r.retrialCount = now, load.RateMeter{}, 0
-		for _, speed := range r.sourceSpeeds {
-			speed.splitRetryCount = 0
-		}
+		r.tickTime, r.meter, r.retrialCount, r.splitRetryCount = now, load.RateMeter{}, 0, 0
 		return
 	}
 	r.tickTime = now

@@ -83,10 +83,11 @@ func (r *receiver) splitLargestGap() {
 	}
 	var largest *backfill
 	var splitOffset int64
+	var idleSource ids.Node
 	for _, b := range r.running {
 		if b.plan.bytes >= 2*minSplitBytes && (largest == nil || b.plan.bytes > largest.plan.bytes) {
-			if offset := r.findSplitOffset(b); offset > 0 {
-				largest, splitOffset = b, offset
+			if offset, source := r.findSplitOffset(b); offset > 0 {
+				largest, splitOffset, idleSource = b, offset, source
 			}
 		}
 	}
@@ -97,10 +98,8 @@ func (r *receiver) splitLargestGap() {
 		group: largest.group, addedTime: largest.addedTime, lastSource: ids.NoNode, offers: slices.Clone(largest.offers),
 		minOffset: splitOffset, nextPart: largest.nextPart,
 	}
-	for _, speed := range r.sourceSpeeds {
-		if speed.isSplitRetryDue(r.loop.Now()) {
-			speed.bytes, speed.seconds, speed.splitRetryCount = 0, 0, speed.splitRetryCount+1
-		}
+	if speed := r.sourceSpeeds[idleSource]; r.isSplitRetryDue(speed) {
+		speed.bytes, speed.seconds, r.splitRetryCount = 0, 0, r.splitRetryCount+1
 	}
 	r.backfills, largest.nextPart = append(r.backfills, added), added
 	r.refreshBackfill(largest)
@@ -110,31 +109,31 @@ func (r *receiver) splitLargestGap() {
 }
 
 // findSplitOffset returns from where an idle source can take over the gap of b, or 0.
-func (r *receiver) findSplitOffset(b *backfill) int64 {
+func (r *receiver) findSplitOffset(b *backfill) (offset int64, idleSource ids.Node) {
 	now, stream := r.loop.Now(), b.stream
 	if len(stream.requests) < sourceLimitedRequestCount || now-stream.openTime < refreshInterval || now-stream.waitStart > maxSplitWait ||
 		float64(b.plan.bytes) < minSplitSeconds*b.meter.PerSecond {
-		return 0
+		return 0, ids.NoNode
 	}
 	margin := (b.gap.End - b.gap.Start) / 5
 	for _, c := range r.getCandidates(b) {
 		isIdle := !slices.ContainsFunc(r.running, func(other *backfill) bool { return other.stream.source == c.Node })
 		if isIdle && c.splitOffset > b.gap.Start+margin && c.splitOffset < b.gap.End-margin && c.canServe(c.splitOffset) &&
 			r.canShareGap(c, stream.source) {
-			return c.splitOffset
+			return c.splitOffset, c.Node
 		}
 	}
-	return 0
+	return 0, ids.NoNode
 }
 
 func (r *receiver) canShareGap(idle candidate, current ids.Node) bool {
 	speedRatio := idle.bytesPerSecond / r.getSourceSpeed(current)
-	if speed := r.sourceSpeeds[idle.Node]; speedRatio < 1 && speed != nil && speed.isSplitRetryDue(r.loop.Now()) {
+	if speedRatio < 1 && r.isSplitRetryDue(r.sourceSpeeds[idle.Node]) {
 		return true
 	}
 	return max(speedRatio, 1/speedRatio) <= maxSplitSpeedRatio
 }
 
-func (s *sourceSpeed) isSplitRetryDue(now time.Duration) bool {
-	return s.timeoutCount == 0 && now-s.sampleTime > splitRetryDelay<<min(s.splitRetryCount, maxRetrialCount)
+func (r *receiver) isSplitRetryDue(speed *sourceSpeed) bool {
+	return speed != nil && speed.timeoutCount == 0 && r.loop.Now()-speed.sampleTime > splitRetryDelay<<min(r.splitRetryCount, maxRetrialCount)
 }

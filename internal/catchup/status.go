@@ -25,7 +25,10 @@ type Status struct {
 	ReceivedBytes     int64   `json:"received_bytes"`
 	SnapshotBytes     int64   `json:"snapshot_bytes"` // the part of ReceivedBytes that was compacted
 	SentBytes         int64   `json:"sent_bytes"`
-	SourceChangeCount int64   `json:"source_change_count"`
+	// As a source: the reads that wait for the disk or run, and the bytes that are read and wait for the send window.
+	PendingReadCount  int   `json:"pending_read_count"`
+	UnsentBytes       int64 `json:"unsent_bytes"`
+	SourceChangeCount int64 `json:"source_change_count"`
 }
 
 // GetProgress returns nil if group is not being backfilled.
@@ -62,7 +65,10 @@ func (e *Engine) GetStatus() Status {
 	status := r.totals
 	status.GroupCount, status.InflightBytes, status.WindowBytes = len(r.backfillsByGroup), r.getInflightBytes(), r.window.getBytes()
 	status.SentBytes, status.RemainingBytes = e.sender.sentBytes, r.getRemainingBytes()
-	status.SendWindowBytes = e.sender.window.getBytes()
+	status.SendWindowBytes, status.PendingReadCount = e.sender.window.getBytes(), len(e.sender.pendingReads)
+	for _, stream := range e.sender.streams {
+		status.UnsentBytes += getEncodedBytes(stream.blocks)
+	}
 	if status.GroupCount > 0 {
 		status.BytesPerSecond = r.meter.PerSecond
 		status.EstimatedSeconds = estimateSeconds(status.RemainingBytes, status.BytesPerSecond)

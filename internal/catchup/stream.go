@@ -77,10 +77,9 @@ func (s *inboundStream) isServedBy(source Source) bool {
 
 // sourceSpeed is a decaying sum of what a source delivered and of the time spent waiting for it.
 type sourceSpeed struct {
-	bytes, seconds  float64
-	sampleTime      time.Duration
-	timeoutCount    int // since the last block
-	splitRetryCount int
+	bytes, seconds float64
+	sampleTime     time.Duration
+	timeoutCount   int // since the last block
 	// longestWait is the longest time that an answer took. It halves with each speedLifetime.
 	longestWait time.Duration
 }

@@ -74,8 +74,23 @@ func (s *scenario) applySteps(steps []*lab.Step) {
 	}
 }
 
-// startDisturbance degrades the last node.
+// stealProcessor pauses m at random for stealShare of the time.
+func (c *cluster) stealProcessor(m *machine) {
+	const meanPause = 20 * time.Millisecond
+	c.clock.After(drawExponential(c.random, time.Duration(float64(meanPause)*(1-c.stealShare)/c.stealShare)), func() {
+		paused := m.loop
+		paused.Pause()
+		c.clock.After(drawExponential(c.random, meanPause), func() { paused.Resume(); c.stealProcessor(m) })
+	})
+}
+
+// startDisturbance starts the steal, and degrades the last node.
 func (c *cluster) startDisturbance() {
+	for _, m := range c.machines {
+		if c.stealShare > 0 {
+			c.stealProcessor(m)
+		}
+	}
 	m := c.machines[len(c.machines)-1]
 	if costs := c.queueCosts; c.slowSyncTime > 0 {
 		costs.SyncTime = c.slowSyncTime

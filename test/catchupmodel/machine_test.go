@@ -104,7 +104,7 @@ func (m *machine) issueOperation(usage vfs.Usage) time.Duration {
 		return m.cluster.clock.Now() + 100*time.Microsecond
 	}
 	m.issued.addOperation(usage)
-	return m.disk(m.cluster.clock.Now(), usage) + m.cluster.drawSchedulingDelay()
+	return m.disk(m.cluster.clock.Now(), usage) + m.cluster.requestLatency + m.cluster.drawSchedulingDelay()
 }
 
 func (c *cluster) drawSchedulingDelay() time.Duration {
@@ -126,6 +126,9 @@ type timedLoop struct {
 
 // Now issues the operations so far if work calls it, because the WAL measures its own writes.
 func (l *timedLoop) Now() time.Duration {
+	if l.machine.cluster.journalBytes > 0 {
+		return l.Loop.Now() // the sync must wait for the data
+	}
 	for _, usage := range l.operations {
 		l.workDelay = max(l.workDelay, l.machine.issueOperation(usage)-l.machine.cluster.clock.Now())
 	}
@@ -152,7 +155,11 @@ func (l *timedLoop) issueOperations(operations []vfs.Usage, done func()) {
 }
 
 func (l *timedLoop) recordOperation(usage vfs.Usage) {
-	if l.isWorking && !l.isSyncShared {
+	switch journalBytes := l.machine.cluster.journalBytes; {
+	case !l.isWorking || l.isSyncShared:
+	case journalBytes > 0 && usage.SyncCount > 0:
+		l.operations = append(l.operations, vfs.Usage{WrittenBytes: cmp.Or(usage.WrittenBytes, journalBytes)}, vfs.Usage{SyncCount: 1})
+	default:
 		l.operations = append(l.operations, usage)
 	}
 }

@@ -20,12 +20,17 @@ type scenario struct {
 	memoryBytes             int64
 	returningNodes          []ids.Node
 
-	queueCosts          load.Device // zero unless the disk has one queue
-	newDisk             func(*rand.Rand) device
+	queueCosts load.Device // zero unless the disk has one queue
+	newDisk    func(*rand.Rand) device
+	// requestLatency follows each operation, without occupying the disk.
+	requestLatency time.Duration
+	// journalBytes, unless 0, precede the sync of a store, and make the WAL's sync a request of its own.
+	journalBytes        int64
 	linkBytesPerSecond  float64
 	oneWayDelay, jitter time.Duration
 	// schedulingDelay is the mean wait for a processor before each batch of tasks and after each disk operation.
 	schedulingDelay time.Duration
+	stealShare      float64
 
 	groupCount, retainBytes int
 	topicConfig             map[string]string // replaces retainBytes
@@ -112,6 +117,23 @@ func setNoisyRack(s *scenario) {
 	s.schedulingDelay, s.jitter, s.absence = 6*time.Millisecond, 8*time.Millisecond, 8*time.Second
 }
 
+// setCompactingRack returns one of six nodes whose file systems are nearly busy with live records and compaction.
+func setCompactingRack(s *scenario) {
+	s.nodeCount, s.groupCount, s.keyCount, s.retainBytes, s.memoryBytes = 6, 240, 15_000, 1700<<10, 2<<30
+	s.liveBytesPerSecond, s.batchRecordCount, s.backlogBytes, s.absence = 16e6, 4, 0, 38*time.Second
+	s.busyGroupCount = s.groupCount
+	s.hasRepeatedKeys, s.isIdempotent, s.skew, s.linkBytesPerSecond = true, true, 0.7, 600e6/8
+	s.requestLatency, s.journalBytes, s.schedulingDelay = 500*time.Microsecond, 64<<10, 500*time.Microsecond
+	setDiskPauses(20*time.Millisecond, time.Second)(s)
+}
+
+// setReaders fills the sources' links with four tailing consumers and a replay.
+func setReaders(s *scenario) {
+	s.groupCount, s.liveBytesPerSecond, s.backlogBytes, s.linkBytesPerSecond = 180, 24e6, 700e6, 2e9/8
+	s.tailCount, s.replayCount, s.memoryBytes, s.absence = 4, 1, 2<<30, 6*time.Second
+	s.requestLatency, s.journalBytes, s.schedulingDelay = 500*time.Microsecond, 64<<10, 700*time.Microsecond
+}
+
 // newScenario applies options to the lab's default profile under kernel limits.
 func newScenario(options ...option) scenario {
 	s := scenario{
@@ -156,6 +178,11 @@ func listRows() []row {
 		{"jitter", newScenario(func(s *scenario) { s.oneWayDelay, s.jitter = 1500*time.Microsecond, 3*time.Millisecond })},
 		{"replay", newScenario(setCompressible, func(s *scenario) { s.replayCount = 1 })},
 		{"noisy-rack", newScenario(setSSD, setNoisyRack)},
+		{"compacting-rack", newScenario(setQueueDisk(32*mebibyte, 2*time.Millisecond), setCompactingRack)},
+		{"readers", newScenario(setQueueDisk(250*mebibyte, time.Millisecond), setReaders)},
+		{"stolen-rack", newScenario(setQueueDisk(800*mebibyte, 500*time.Microsecond), setNoisyRack, func(s *scenario) {
+			s.stealShare, s.schedulingDelay, s.jitter, s.linkBytesPerSecond, s.backlogBytes = 0.2, 3*time.Millisecond, 2*time.Millisecond, 400e6, 900e6
+		})},
 		{"ssd", newScenario(setSSD, func(s *scenario) { s.linkBytesPerSecond = 10e9 / 8 })},
 	}
 }

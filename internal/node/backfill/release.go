@@ -12,7 +12,8 @@ const (
 	maxReleasingCount = 128
 	// minBypassTime lets the backfill reach its rate, because a complete replica cannot return to the bypass.
 	minBypassTime = 2 * time.Second
-	// The WAL gets what the flush and backfillGrowthFactor times the backfill leave of usableDiskShare.
+	// The WAL gets what these multiples of the backfill and of the live records leave of usableDiskShare.
+	liveRateFactor       = 2.5
 	usableDiskShare      = 0.75
 	backfillGrowthFactor = 1.5
 )
@@ -39,7 +40,7 @@ func (c *Coordinator) planRelease(groups []*group.Group) (plan releasePlan) {
 	}
 	walRate := -1.0
 	if c.isBypassAllowed && c.Now()-c.bypassStartTime >= minBypassTime {
-		walRate = usableDiskShare*c.Load.Device.BytesPerSecond - backfillGrowthFactor*c.CatchUp.GetReceiveRate() - totalRate
+		walRate = usableDiskShare*c.Load.Device.BytesPerSecond - backfillGrowthFactor*c.CatchUp.GetReceiveRate() - liveRateFactor*totalRate
 	}
 	// Each change costs every replica a sync, so the thresholds differ.
 	c.hasRoomForAll = walRate > 2*totalRate || c.hasRoomForAll && walRate > totalRate

@@ -30,6 +30,9 @@ type latencyShare struct {
 	tickTime, commitTime, writeTime time.Duration // of the latest of each
 }
 
+// GetLatencyFactor returns the part of the usual latency budget that late commits have left, up to 1.
+func (s *Scheduler) GetLatencyFactor() float64 { return min(s.latency.share/initialLatencyShare, 1) }
+
 // observeLateness takes the result of lateness.getExcess.
 func (l *latencyShare) observeLateness(now time.Duration, excess float64, hasCommits bool) {
 	if hasCommits {
@@ -41,7 +44,7 @@ func (l *latencyShare) observeLateness(now time.Duration, excess float64, hasCom
 
 // observeWrite takes the longest time that an append can have waited for a WAL write. The share exceeds its initial value
 // only while it has an effect and commits would show an excess.
-func (l *latencyShare) observeWrite(now, latency, target time.Duration, wasHeld bool) {
+func (l *latencyShare) observeWrite(now, latency, target time.Duration, wasHeld, isBackfilling bool) {
 	elapsed := max(now-l.writeTime, 1)
 	step := latencyShareGain * elapsed.Seconds()
 	if wasHeld && now-l.commitTime < commitLifetime {
@@ -49,7 +52,8 @@ func (l *latencyShare) observeWrite(now, latency, target time.Duration, wasHeld 
 	} else {
 		l.share += min(max(initialLatencyShare-l.share, -step), step)
 	}
-	if lateTime := latency - scaleDuration(target, load.NearTargetShare); lateTime > 0 {
+	// During a backfill, the leaders report the commits themselves.
+	if lateTime := latency - scaleDuration(target, load.NearTargetShare); lateTime > 0 && (!isBackfilling || now-l.commitTime >= commitLifetime) {
 		l.lowerShare(min(elapsed, maxObservedTime), float64(lateTime)/float64(elapsed))
 	}
 	l.writeTime = now

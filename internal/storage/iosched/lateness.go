@@ -1,6 +1,7 @@
 package iosched
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,12 @@ const (
 	// During a backfill, those grow by these multiples of the shares before it.
 	lateBaselineFactor   = 2
 	missedBaselineFactor = 1.5
+	// The late share also grows by toleranceFactor for each toleranceStep by which the latency share is below neutralLatencyShare, down to
+	// minToleranceShare. A short WAL period gains little more latency, and costs much of the disk.
+	toleranceFactor     = 4
+	toleranceStep       = 0.15
+	neutralLatencyShare = 0.55
+	minToleranceShare   = 0.4
 	// The baseline is the median of baselineCount periods, so that a failover does not raise it.
 	baselinePeriod = time.Second
 	baselineCount  = 5
@@ -30,11 +37,11 @@ type lateness struct {
 }
 
 // getExcess takes the commits since its previous call, and returns 1 if as many were late as is tolerated.
-func (l *lateness) getExcess(now time.Duration, commits load.CommitCounts, isBackfilling bool) float64 {
+func (l *lateness) getExcess(now time.Duration, commits load.CommitCounts, isBackfilling bool, latencyShare float64) float64 {
 	lateShare, missedShare := getShare(commits.Late, commits), getShare(commits.Missed, commits)
 	if isBackfilling {
 		l.current = load.CommitCounts{}
-		return max(lateShare/(toleratedLateShare+lateBaselineFactor*l.lateBaseline),
+		return max(lateShare/(getToleratedShare(latencyShare)+lateBaselineFactor*l.lateBaseline),
 			missedShare/max(toleratedMissedShare, missedBaselineFactor*l.missedBaseline))
 	}
 	l.current = load.CommitCounts{Total: l.current.Total + commits.Total, Late: l.current.Late + commits.Late, Missed: l.current.Missed + commits.Missed}
@@ -43,6 +50,11 @@ func (l *lateness) getExcess(now time.Duration, commits load.CommitCounts, isBac
 		l.periodEndTime = now + baselinePeriod
 	}
 	return lateShare / toleratedLateShare
+}
+
+// getToleratedShare returns how many commits may be late during a backfill. It does not apply to those that miss the target.
+func getToleratedShare(latencyShare float64) float64 {
+	return toleratedLateShare * math.Pow(toleranceFactor, (neutralLatencyShare-max(latencyShare, minToleranceShare))/toleranceStep)
 }
 
 func (l *lateness) finishPeriod() {

@@ -118,7 +118,7 @@ func (s *Scheduler) ObserveLoad(current load.Load) {
 		s.allowance.share, s.latency.share = max(s.allowance.share, backfillStartAllowance), max(s.latency.share, backfillStartLatencyShare)
 	}
 	s.wasBackfilling = isBackfilling
-	excess, hasCommits := s.shared.combineExcess(now, s.lateness.getExcess(now, current.Commits, isBackfilling), current.Commits.Total)
+	excess, hasCommits := s.shared.combineExcess(now, s.lateness.getExcess(now, current.Commits, isBackfilling, s.latency.share), current.Commits.Total)
 	s.latency.observeLateness(now, excess, hasCommits)
 	s.allowance.observeLateness(now, excess)
 	s.load, s.budget = current, current.GetDiskBudget()

@@ -123,7 +123,7 @@ func (s *Scheduler) ObserveWALDone(usage vfs.Usage) {
 	now, w := s.loop.Now(), &s.wal
 	s.advanceClock(now)
 	w.isWriting, w.finishedStartTime, w.endTime = false, w.startTime, now
-	s.latency.observeWrite(now, w.heldTime+now-w.startTime-stallFactor*s.getForeignDelay(), s.budget.Target, w.heldTime > 0)
+	s.latency.observeWrite(now, w.heldTime+now-w.startTime-stallFactor*s.getForeignDelay(), s.budget.Target, w.heldTime > 0, s.wasBackfilling)
 	w.meanTime += (getWork(usage).getTime(s.model.device) - w.meanTime) / walAverageCount
 	s.status.WALUsage.Add(usage)
 	s.throttle.chargeBytes(usage.WrittenBytes)

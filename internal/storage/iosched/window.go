@@ -25,7 +25,7 @@ const (
 
 // getOverrunTime returns how long a WAL write may wait behind jobs.
 func (s *Scheduler) getOverrunTime() time.Duration {
-	return scaleDuration(s.budget.Disk, overrunShare*min(s.latency.share/initialLatencyShare, 1))
+	return scaleDuration(s.budget.Disk, overrunShare*s.GetLatencyFactor())
 }
 
 // getRoomTime returns the device time that a job of class may take if it starts now. The window reaches to the start of the

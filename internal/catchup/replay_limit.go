@@ -1,0 +1,43 @@
+package catchup
+
+import "time"
+
+const (
+	// initialReplayBytes is one span of a compressed store. Only a slow link needs less.
+	initialReplayBytes = 512 << 10
+	minReplayBytes     = 128 << 10
+	maxReplayBytes     = 4 << 20
+	replayGain         = 0.05
+	// After replayIdleTickCount ticks without a response, the delay is not the replay's.
+	replayIdleTickCount = 80
+)
+
+// replayLimit bounds the old records in one response to a consumer. A response enters the link at once and the
+// consumer waits for it, so the queue is empty most of the time, and the bound follows peakDelay.
+type replayLimit struct {
+	bytes     float64
+	peakDelay time.Duration
+	// ambientPeak is the mean peakDelay without a replay.
+	ambientPeak   time.Duration
+	idleTickCount int // 0 if there was a response since the last tick
+}
+
+func (r *replayLimit) adjustBytes(queueDelay, budget time.Duration) {
+	r.peakDelay = max(queueDelay, r.peakDelay-r.peakDelay/32)
+	ownDelay := r.peakDelay - r.ambientPeak*3/2
+	switch {
+	case r.idleTickCount >= replayIdleTickCount:
+		r.ambientPeak += (min(r.peakDelay, 2*r.ambientPeak+budget) - r.ambientPeak) / 64 // one outage must not count
+		r.bytes += (initialReplayBytes - r.bytes) * replayGain / 16
+	case ownDelay > 2*budget:
+		r.bytes *= 1 - replayGain
+	case r.idleTickCount == 0 && ownDelay < budget:
+		r.bytes *= 1 + replayGain
+	}
+	r.bytes, r.idleTickCount = min(max(r.bytes, minReplayBytes), maxReplayBytes), r.idleTickCount+1
+}
+
+// isSmall is window.isSmall for the responses.
+func (r *replayLimit) isSmall() bool {
+	return r.idleTickCount >= replayIdleTickCount || r.bytes <= 2*minReplayBytes
+}
