@@ -42,13 +42,37 @@ That design still guessed. It took a removal in the other partitioner's partitio
 
 The price: in a compacted topic of N partitions, a lookup without the parameter is refused for about (N-1)/N of the keys. The error names the parameter.
 
-**Diagnosis, not a benchmark:** one node, one run, on a machine with twice as many busy threads as cores. The group had 2.08 million distinct keys with 1 KB of telemetry each.
+## Where the time goes
 
-| | |
-|---|---|
-| First lookup | 11 s, with 11.5 s of CPU |
-| 700 random keys, all from segments | p50 5.7 ms, p99 11 ms |
-| The same beside 10,000 appends/s to the group | p50 5.8 ms, p99 17 ms |
-| CPU for 60,000 appends | 5.6 and 6.4 s without the index, 5.0 and 5.2 s with it: its cost is below the noise |
+A lookup through another node had three steps in sequence: confirm the topic, find the offset, read the record. Each took a round trip to a leader and one from it to a majority.
+The limit is the two round trips of one linearizable read, one more for the record, and one block's read and decoding, which takes 0.6 ms of CPU.
 
-So the goal of 10 ms at p99 is not shown.
+The first guess was the decoding. A profile showed 1.2 ms of CPU in a lookup of 5.6 ms, and a request for only the topic's description took the same 5.6 ms:
+a topic check that followed another within 5 ms waited for the next poll. **A check that finds no other waiting now starts at once.** Offset commits and Metadata use the same checks.
+
+`go test ./test/benchmark -run '^$' -bench LatestValue -benchtime 1x` has 3 nodes, a compacted group of 2 million distinct keys with 1 KB of telemetry each, and 200 lookups per second
+through a follower, timed from their schedule. It ran on 16 cores of an AMD EPYC with one virtual disk, while Kafka was measured on the other 16. The cells list three alternating runs, in ms.
+
+| | Idle p50 | Idle p99 | p50 beside 10,000 appends/s | p99 |
+|---|---|---|---|---|
+| Waiting for the poll | 8.6, 8.5, 8.0 | 13.2, 13.3, 12.5 | 11.0, 12.4, 11.3 | 18.1, 20.7, 18.1 |
+| Starting at once | 4.5, 4.1, 5.2 | 7.4, 6.3, 7.5 | 6.7, 6.8, 7.8 | 11.6, 10.6, 68.2 |
+
+In the run with 68 ms, the virtual CPUs waited 26 s for their host, against under 1 s in the other two.
+
+Beside appends, each hop waits for a cycle of about 1 ms, so the next change removed round trips. **The topic is confirmed beside the search,** which is repeated if it has changed,
+and **the record is first read without a confirmation,** which counts only if it comes from the lookup's leader and term. That leaves three of six. The two were measured only together,
+with the same data and load, but on 11 reserved cores and with the data in memory, so these rows do not compare with the ones above.
+
+| | p50 beside 10,000 appends/s | p99 |
+|---|---|---|
+| Six round trips | 4.2, 4.2, 4.4 | 7.9, 7.4, 9.4 |
+| Three | 3.5, 3.6, 3.5 | 6.3, 8.5, 7.6 |
+
+The goal of 10 ms is met on an idle disk, and beside appends in memory. The last change has not been measured on a disk, where the goal was missed by 1 to 2 ms before it.
+
+**The first lookup** took 3.1 to 4.8 s on the disk, and 2.5 to 3.2 s in memory. One goroutine reads and indexes the pages in turn. Only a stored index would remove that wait after a change of leader.
+
+**Append CPU.** In the six runs on the disk, the nodes' CPU for each append rose by 6.2, 3.2, 2.9, 1.5, 0.8 and -0.6% with the index, which is near the noise. Profiles of 10 s give the index's own share
+of all three nodes, while every record has a new key: 1.2% at 20,000 single records per second, and 5.4% at 60,000 per second in batches of 100. It costs about 1.1 µs for each record, of which
+the map takes 0.6 to 0.8. So the goal of 3% is missed for large batches. There is still no topic setting, because only a group that was queried in the last hour pays.

@@ -134,3 +134,4 @@ A plain append gains only tests of one attribute bit. The commit that added tran
 on 3 nodes of 2 reserved cores with their data in memory. The nodes took 76.2, 76.3 and 74.7 µs of CPU for each append before, and 77.7, 75.2 and 72.0 after. The p50 was 2.4 to 2.5 ms before, and 2.3 to 2.6 after.
 
 Flink 2.2.1 with its Kafka connector 5.0.0 wrote each of 10,000 records once across three task failures, with both of its strategies for naming transactions.
+It was run by hand, again after Produce 13. It has no test in the repository, because its 47 jars would have to be installed for each CI run.

@@ -9,7 +9,7 @@ readonly jars=$bench_directory/build/kafka/'*' host=${HOST:-127.0.0.1} backoff_m
 readonly node_core_count=${NODE_CORES:-3} client_core_count=${CLIENT_CORES:-7}
 data_directory=$(mktemp -d)
 process_ids=()
-trap 'kill -KILL "${process_ids[@]}"; wait 2>/dev/null; rm -rf "$data_directory"' EXIT
+trap 'exec 2>/dev/null; kill -KILL "${process_ids[@]}" || true; wait; rm -rf "$data_directory"' EXIT
 
 # get_cores INDEX COUNT prints the range of COUNT cores that follows those of INDEX nodes.
 get_cores() {
