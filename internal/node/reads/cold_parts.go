@@ -30,7 +30,10 @@ func (c *coldSelection) collectPart(index, limitBytes, collectedBytes int, isFir
 	r, s := c.read, c.read.service
 	g, part := r.parts[index].group, &r.request.Groups[index]
 	if c.maxBytes == 0 {
-		if c.maxBytes = s.CatchUp.TakeReplayBytes(); len(r.parts) > 1 {
+		if c.maxBytes = max(r.request.MaxBytes, 1); !r.isInternal { // an internal read does not use the link
+			c.maxBytes = s.CatchUp.TakeReplayBytes()
+		}
+		if len(r.parts) > 1 {
 			// Earlier parts are read ahead while later ones still hold their read-aheads.
 			c.maxBytes = min(c.maxBytes, s.Limits.ColdReadBytes/2)
 		}

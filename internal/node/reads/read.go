@@ -30,6 +30,7 @@ type pendingRead struct {
 	deadline  time.Duration
 	openCount int // confirmations, and later cold reads, in progress
 
+	isInternal     bool
 	isWaiting      bool
 	isWoken        bool
 	availableBytes int64
@@ -54,7 +55,7 @@ func (s *Service) Read(request *Request) { s.Loop.Post(func() { s.StartRead(requ
 func (s *Service) StartRead(request *Request, isInternal bool) {
 	read := &pendingRead{
 		service: s, request: request, parts: make([]readPart, len(request.Groups)),
-		startTime: s.Now(), deadline: s.Now() + request.MaxWait,
+		startTime: s.Now(), deadline: s.Now() + request.MaxWait, isInternal: isInternal,
 	}
 	read.openCount = len(request.Groups) + 1
 	if request.Watch != nil {
