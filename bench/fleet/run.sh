@@ -10,7 +10,7 @@ declare -A option=(
   [load-count]=1 [start-time]='' [seconds]=60 [policy]=compact [retain-bytes]=134217728 [touch-gib]=6 [signal]=KILL
   [system]=pacelog [kafka-directory]=$script_directory/kafka [kafka-heap]=6g [listen-host]=0.0.0.0
   [load-binary]=$script_directory/pacelog [payload]=telemetry [verify]=true [linger]=0s [zstd]=false
-  [append-timeout]=10s [request-timeout]=2s [warm-up-seconds]=0
+  [append-timeout]=10s [request-timeout]=2s [warm-up-seconds]=0 [max-merge]=64
 )
 # shellcheck source=/dev/null
 source "$script_directory/kafka.sh"
@@ -112,6 +112,7 @@ run_load() {
       --process-count "${option[load-count]}" --process-index "${option[index]}" \
       --payload "${option[payload]}" --verify="${option[verify]}" --linger "${option[linger]}" --zstd="${option[zstd]}" \
       --append-timeout "${option[append-timeout]}" --request-timeout "${option[request-timeout]}" --repeat-file \
+      --max-merge "${option[max-merge]}" \
       --start-time "$(date -u -d "@${option[start-time]}" +%FT%TZ)" "${flags[@]}"
   done
 }
