@@ -50,3 +50,37 @@ Without a restart, at 300,000 appends/s and on the same machines:
 
 **Wrong guess.** Since the host takes time mostly when a core wakes, a busy loop at idle priority on every core should have hidden it. The stolen share fell to 8%, but the echo's p99 doubled,
 probably because the loops use up the quota that the machine's devices share.
+
+## After the first changes: 5a241434
+
+That build judges a backfill's delay against the delay before it, learns jitter of any size, fetches many small gaps at once, lets finished replicas leave the bypass, and keeps admission open while the host delays a node.
+It ran on other machines, the 22 least disturbed of 30, so the two tables differ by more than the code. The limit uses the slowest link of the first set.
+
+| | 300,000 appends/s, 80 s away | 150,000, 60 s away | 200,000 of random bytes, 60 s away |
+|---|---|---|---|
+| Fetched per server | 472 to 485 MB | 174 to 179 MB | 3.4 to 3.6 GB, beside 58 MB/s of live records |
+| **In step after; the limit** | **12.4 s; 2.8 s** | **4.7 s; 1.6 s** | **27.3 s; 15 s** |
+| The process answers: half of the machines, 90%, the last | 0.5, 1.2, 1.2 s | 0.6, 1.0, 1.0 s | 0.6, 0.7, 0.7 s |
+| Counts for quorum: the same | 1.7, 11.1, 11.1 s | 1.6, 1.9, 1.9 s | 6.0, 16.1, 16.1 s |
+| In step: the same | 8.8, 12.4, 12.4 s | 4.0, 4.7, 4.7 s | 25.3, 27.3, 27.3 s |
+| In step, of the replicas | 7.2, 11.1, 12.4 s | 3.8, 4.3, 4.7 s | 17.1, 23.3, 27.3 s |
+| Cores until 90%: server, tunnel, taken by the host, idle | 23-29, 9-11, 0-25, 38-67% | 22-24, 9-11, 2-21, 46-65% | 18-24, 14-16, 3-31, 33-65% |
+| Disks: busy; MB/s | 25-45%; 79-106 | 34-41%; 73-99 | 38-61%; 242-296 |
+| An append before the kill: median, p99 | 69-87 ms, failed | 26-30, 80-148 ms | 37-39, 150-166 ms |
+| During the catch-up | 110-149 ms, 10 s | 42, 391 ms | 73-83, 259-354 ms |
+| An echo between servers before the kill, on the median server | 14, 60 ms | 6, 21 ms | A p99 of 27 to 50 ms |
+| Failed appends | 1.2% | None | None |
+
+Every run was verified. In the first, the busiest producer sends 4% of the load and had at most 320 records in flight, which cannot keep up at 100 ms. The later runs of this section allowed it 4,500.
+
+The receivers still waited: the window stayed at its bound of 32 MiB while 50 to 110 MB/s arrived, and nothing moved in the first 2 s. The last machine was again the one whose host took most.
+
+| Other runs | Result |
+|---|---|
+| 60,000 appends/s | Median 17 ms, p99 44 to 65 ms; the echoes alone had 15 to 27 ms |
+| 300,000/s with 4,500 records in flight | Median 52 ms, p99 197 to 414 ms; the echoes had 28 to 72 ms |
+| 600,000/s for 25 s, not verified | 599,000/s acknowledged at 71 µs each; median 214 ms, p99 8.9 s. A load machine's echo had a p99 of up to 2.4 s |
+| 300,000/s; a rack is cut off for 35 s | The p99 was 1.7 to 2.9 s for 13 s, and then 0.5 to 0.9 s. It rose to 3 to 5.5 s when the rack returned |
+| Then all servers lose power within 9 s | In step 4.8 s after the restart. None of 41.9 million acknowledged records was lost, but the p99 stayed above 30 s |
+
+After that restart the servers led 0 to 359 groups each, and the limit of one change a minute kept it so. One server, whose host took 48%, fell to 479 appends/s and kept its 173 groups.
