@@ -8,6 +8,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [event-loop](event-loop.md): One event loop per node; consensus covers only the log's tail, and history moves by offset.
 - [shards](shards.md): Per-group work runs in parallel phases over one WAL, and why not a WAL per shard.
 - [dense-servers](dense-servers.md): Fewer segment syncs and a pipelined loop, for 584 busy replicas per server.
+- [cycle-length](cycle-length.md): A busy loop runs all tasks of a cycle before its shards, and no helper spins.
 - [elections](elections.md): Liveness per pair of nodes, membership changes, and nodes that lose their disks.
 - [vote-requests](vote-requests.md): A candidate requests votes while it syncs its own.
 - [transport](transport.md): The connections between nodes, and their lanes.
@@ -65,6 +66,8 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [fair-queueing](fair-queueing.md): One window and a fair queue replace them.
 - [admission-window](admission-window.md): The window widens for delays that it does not cause.
 - [backpressure](backpressure.md): A backlog waits in the clients, and its oldest retries go first.
+- [burst-drain](burst-drain.md): What took a slow disk from a burst, and why its drain and the latency of quiet producers conflict.
+- [host-delays](host-delays.md): Admission and the deferral judge the disk by the time that WAL writes spend there.
 - [stepdown](stepdown.md): When a leader gives up its groups.
 - [stepdown-by-outcome](stepdown-by-outcome.md): A leader is judged by the time in which appends would miss the target; leaders balance by traffic.
 - [catch-up-diagnosis](catch-up-diagnosis.md): Why a catch-up beside compaction does not finish, by ablation, and the work that follows.
@@ -73,7 +76,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [append-path](append-path.md): Where an append's CPU time goes, and what lowered it.
 - [idle-cost](idle-cost.md): The CPU time of an idle node.
 - [memory-limit](memory-limit.md): The default limit follows the machine, and connections have a budget.
-- [garbage-collector](garbage-collector.md): The collector's settings follow the memory limit.
+- [garbage-collector](garbage-collector.md): The space for garbage follows the cost of collecting it.
 
 ## Clients and operators
 

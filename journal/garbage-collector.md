@@ -24,3 +24,22 @@ Not measured: the effect on p99, and a live heap close to the limit, where the c
 
 **Load generators** use `GOGC=1000` with a limit of 4 GiB. With 4,000 connections one of their collections takes 18 to 26 ms,
 against 6 to 8 ms in a node, and counts as the servers' latency. [load-generator.md](load-generator.md) has the effect on p99, and why the comparison collects only at 8 GiB.
+
+## The space for garbage follows the cost of collection
+
+Once the default limit followed the machine, nothing capped the factor of five. A rack restart on six nodes took 1,060 MiB each instead of about 390, and every new page costs a fault, which is slow in a virtual machine.
+But most live memory is records, which hold no pointers and cost the collector nearly nothing.
+
+After each collection the node now sets the space for garbage to the largest of 192 MiB, four times the memory with pointers, and one second of allocations. Four times the live memory and the soft limit still bound it.
+
+| Option | Verdict |
+|---|---|
+| A lower fixed `GOGC` | Not built. A node with many producers and replicas has mostly pointers, and would pay the 6 to 18% above |
+| A fixed space | Not built. Allocations of 2 GB/s would cause ten collections a second |
+| Pools for frames | Not built. Entries and recent batches point into their frames, so each would need a reference count. Collection was 1.5% of the CPU time at 60,000 appends/s, and a heap that has reached its size has few faults |
+| **By the cost** | Chosen |
+
+| Single runs on a shared 32-core EPYC | Before | After |
+|---|---|---|
+| One of three nodes patched at 120,000 appends/s: peak resident memory; CPU per append | 2,138 MiB; 72 µs | 1,315 MiB; 73 µs |
+| Its collections per second | 0.5 | 1.0 |

@@ -44,3 +44,15 @@ A first version of recovery, on paper, walked forward from the record that the n
 | Replay of 64 MiB, unthrottled | 133, 143, 193 ms |
 
 Prewriting the files would save about 0.1 ms per append during the first 80 MiB only, and would cost 0.8 s of a 100 MiB/s disk at creation, so it is not done. `Open` reads the live records in 1 MiB reads, one page of each file, and the newest file once more; a test bounds that. For 64 MiB on disk this computes to 0.72 s at 100 MiB/s.
+
+## Files are added beside the writes
+
+A write that needed files created them and replaced the manifest first: three rounds of syncs, or 50 to 113 ms on a busy slow disk, for every 32 MiB of a deferred flush and every 8 MiB of a growing ring. On a tmpfs, the allocation alone touches every page.
+
+| Option | Verdict |
+|---|---|
+| Create spare files ahead, and replace the manifest in the write | Not built. Two of the three rounds would stay |
+| **A job creates the files and replaces the manifest, while writes continue** | Chosen |
+
+Both manifests give the same files to every position up to the end of the ring as it was when the job was planned, so either recovers the writes up to there, and the format is unchanged. A write beyond that end waits for the job, and counts as stalled meanwhile.
+The job starts when less than a quarter of a second of writes fits. In a burst on a disk of 12 MiB/s, the longest write of each second is now 41 to 72 ms at a mean of 40, with or without a job in that second. The gain was not measured alone.

@@ -332,6 +332,8 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 
 ## Compaction, retention and disks
 
+- [A segment stayed after its first write and its removal had failed](bug-unused-segment-after-failed-removal.md)
+- [Groups without a quorum rewrote their bases without end](bug-stalled-bases-rewritten-without-end.md)
 - [An abandoned range stopped retention for a period](bug-abandoned-range-stops-retention.md)
 - [An allowed compaction point inside a batch stopped a replica's compaction](bug-allowed-point-inside-batch.md)
 - [An estimate refused a group's appends for good](bug-appends-refused-by-estimate.md)
