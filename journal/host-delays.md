@@ -35,6 +35,7 @@ The second change has only a unit test, because in the model a single slow node 
 | The WAL's rate times the share of led groups, as the floor | It fails for a few hot groups, and was a third as high for the slow server |
 | An allowance above four times the target | A loop that its own appends saturate lengthens its batches with the window, so the bound is what quiet producers get |
 
-## What stands in the way
+## The flush
 
-At 80 ms the flush limits the appends: each of its jobs waits for a turn of the loop, the scheduler fits a disk of 21 MB/s as 7 to 14, and the backlog stays near 50%.
+At 80 ms the flush limited the appends: each of its jobs waited for a turn of the loop, the scheduler fitted a disk of 21 MB/s as 7 to 14, and the backlog stayed near 50%.
+Since the scheduler separates those waits from the device's time, that case acknowledges 98% of its load.
