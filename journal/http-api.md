@@ -51,6 +51,40 @@ on a newer node and without a control, gave 22.5, 12.5 and 27.3 ms.
 - With 900 producers on a busy machine, a quarter of the HTTP appends waited for the previous one and were batched, which flattered their
   CPU. With 2,010 uniform producers it is under 0.2%, and the benchmark reports the share.
 
+## Beside the Kafka protocol, by size
+
+Go's `net/http` client sent to all three nodes in turn, so two thirds of the requests were forwarded. Kafka requests went to the leaders.
+One run on a shared VM gave this CPU time of all servers; a size in MB is that of the values.
+
+| Request | HTTP | Kafka protocol | Largest cost of HTTP |
+|---|---|---|---|
+| Append 1 kB | 263 µs | 96 µs | `net/http`'s goroutines, 37% |
+| Append 250 × 1 kB of JSON; of random bytes | 26; 21 ms/MB | 13; 11 ms/MB | Parsing strings, 14%; with base64, 16% |
+| Append one value of 900 kB, text; random | 15; 13 ms/MB | Not measured | |
+| Read pages of JSON; of random bytes | 7.5; 5.4 ms/MB | 2.8; 1.3 ms/MB | Escaping, 31%; base64, 20% |
+| **Read with `limit=1`** | **3,160 µs** | | It read, decoded and forwarded 1 MiB |
+
+A page with a limit now first reads 2 KiB per record, and eight times as much while that fills no page. Text is checked and escaped in one pass,
+base64 is encoded by a vectorized library, and a string without escapes is not unquoted.
+
+The first branchless escape loop was slower than the library (473 against 609 MB/s). Loading eight table entries before storing any made it faster
+(1,305 against 1,056). The probable cause is a host that disables speculative store bypass.
+
+Three alternating runs, by the [method of batch-copies](batch-copies.md#method), whose changes the appends include:
+
+| Request | 3c06bf10 | 1127acc4 |
+|---|---|---|
+| Read with `limit=1` in a batch of 250 kB, JSON, µs | 3,314, 3,335, 3,430 | 1,016, 1,020, 1,087 |
+| The same, random, µs | 2,686, 2,754, 2,902 | 780, 833, 844 |
+| Read pages of JSON, MB/s per core | 115, 120, 120 | **76**, 163, 189 |
+| Read pages of random bytes | 160, 161, 162 | **67**, 153, 196 |
+| Append batches of JSON | 31, 34, 35 | 49, 49, 55 |
+| Append batches of random bytes | 43, 46, 48 | 54, 59, 63 |
+| Append 1 kB with 64 connections, µs | 210, 213, 219 | **250, 255, 261** |
+
+Both low reads are from the same run, and have no known cause. Single appends got dearer. Alone on 11 cores, they took 171 µs with 3c06bf10,
+178 with ea1ff983 and 184 now; no function stands out. A read with `limit=1` still decodes and forwards the whole batch that holds its record.
+
 ## Open gaps
 
 Replay from a limited disk reaches 40% of its rate with one consumer (three nodes: 107 MB/s in all). Both protocols

@@ -1,5 +1,7 @@
 # The CPU time of large batches and of replay
 
+[batch-copies](batch-copies.md) continues this, and has later figures.
+
 ## Problem
 
 With three replicas, 3c06bf10 appended 42 MB/s of batched JSON per server core, 87 of random values and 220 of zstd batches, and replayed

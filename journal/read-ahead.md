@@ -18,3 +18,18 @@ What remains is mostly the live load: each of its 220 WAL writes a second takes 
 
 Read-aheads share the budget of cold reads (1/32 of the memory limit; see [partial-reads.md](partial-reads.md)) and are dropped after 10 s. A consumer that reads one
 range and stops costs one wasted read.
+
+## Many groups and little memory
+
+With 40 groups and 64 MiB, 8 to 12 of 40 fetches waited for the disk. A response could grow to 4 MiB, while all read-aheads had 2 MiB.
+
+| Change | Fetches that wait: list rotated by one; served groups listed last |
+|---|---|
+| None | 8; 12 |
+| A response of several groups takes at most half of the read-ahead memory | At most 2; 4 |
+| Also read ahead the first group that is not served, which a client may list first next | At most 2; at most 2 |
+
+Skipping a first group that is not ready was rejected: only there may a batch exceed the limit, so a rotating client could starve it.
+
+The cap first applied to all reads. `TestCatalogBacklogIsNotTransferredWhileTheReplicaIsRead` then failed, because the catalog was read in steps of 1 MB.
+Exempting single groups did not repair that: the pacer's limit for the network also applied to internal reads, and no longer does.
