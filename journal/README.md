@@ -34,6 +34,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 
 - [wal](wal.md): The WAL's layout, and how a torn write is told from damage.
 - [leader-compression](leader-compression.md): One encoding of each batch for peers and WALs, and why every replica encodes its own blocks.
+- [batch-copies](batch-copies.md): The copies and passes over a large batch against their limit, and what keeps appends and replays from it.
 - [large-batches](large-batches.md): Where the CPU time of large batches and of replay goes, and why a leader encodes a batch that fills a block.
 - [wal-compression](wal-compression.md): When the WAL is compressed, and what limits 25,000 appends/s per server.
 - [segment-format](segment-format.md): Segment files hold any set of ranges, each with its own index.

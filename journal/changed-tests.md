@@ -17,13 +17,13 @@ All of these run in virtual time.
 | `TestLargeBatchesGetTheCapacityWithoutRefusals`, deleted in 41c1e22 | 90% of 20 MB/s and of 1 GB/s | Ported for 20 MB/s | 98% and 72%; the latter was 84% before b057ac9 |
 | `TestLoadFromIdleIsNotThrottled`, deleted in 41c1e22 | No append waits | Ported with a wait below the latency target | 1 to 6 ms |
 | `TestBurstIsWrittenOnceAndFlushedLater`, deleted in 9eb1620 and added again in df731f7 | Goodput of 80% of the disk | 67% | 76% |
-| `TestFetchesOfManyGroupsFindTheirReadAheadsInAnyOrder`, 914ab99 | With 40 groups and 64 MiB, 2 of 40 fetches wait for the disk | With 20 groups and 512 MiB, 5 of 20 | 7 to 9 of 40, and 3 to 4 of 20, shortly after that commit |
 | The tests of a quiet group that shares a connection with a busy one, deleted in 41c1e22 | 50 ms, and no refusal in a stall | None | Not measured here. Such a group can wait for seconds |
 
 ### Restored
 
 | Test | Loosened to | Now |
 |---|---|---|
+| `TestFetchesOfManyGroupsFindTheirReadAheadsInAnyOrder`, 914ab99 | 20 groups and 512 MiB | Also 2 of 40 fetches with 40 groups and 64 MiB again; see [read-ahead](read-ahead.md#many-groups-and-little-memory) |
 | `TestLoadFromIdleHasNoSlowStart`, 147088f | 500 MB/s | 1 GB/s again |
 | Three flood tests, deleted in 41c1e22 | A quiet p99 of 100 ms, in the first 1 or 2 s only | 50 ms in every 5 s again, in `TestQuietProducersKeepTheLatencyTargetBesideAFlood`. See below |
 | `TestBacklogOfAColdStartDrains`, b057ac9 | A warm-up of 1 s | None again |
