@@ -94,10 +94,7 @@ func (r *testReplica) VisitRetained(offset int64, visit func(*segment.Batch) boo
 }
 
 func (r *testReplica) FlushBatches() {
-	r.node.loop.After(10*time.Millisecond, func() {
-		r.writeBatches(r.unflushed)
-		r.unflushed = nil
-	})
+	r.node.cluster.t.Error("the engine must send unflushed batches from memory")
 }
 
 func (r *testReplica) SyncStore(done func(error)) {

@@ -40,6 +40,7 @@ type cluster struct {
 	replayedBytes    int
 	pendingCount     int
 	restartTime      time.Duration     // 0 until the preload has ended
+	afterRestart     func()            // may be nil
 	latencies        [][]time.Duration // by the window in which the append was sent, from the last before restartTime
 }
 
@@ -159,6 +160,9 @@ func (c *cluster) scheduleRestart(measured *result) {
 		c.visitReturning(func(m *machine) { m.fs = memfs.New(1) })
 	}
 	c.runAt(c.restartTime, start)
+	if c.afterRestart != nil {
+		c.runAt(c.restartTime, c.afterRestart)
+	}
 	if c.crashTime > 0 {
 		c.runAt(c.restartTime+c.crashTime, func() { c.visitReturning((*machine).killProcess) })
 		c.runAt(c.restartTime+c.crashTime+c.crashDuration, start)
