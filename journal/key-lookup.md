@@ -2,7 +2,7 @@
 
 **The index is derived from reads, on demand, and lives in the leader's memory.** The first lookup in a group starts a goroutine that reads the committed log and
 maps a 64-bit hash of each key to its newest offset. A stored index per segment would survive restarts. But every replica would pay for it on every append, and it would
-need a format, and a place in compaction, catch-up, backup and erasure. This one costs nothing in a topic that nobody queries, so it needs no topic setting, and transactions and
+need a format, and a place in compaction, catch-up, backup and erasure. This one costs nothing in a topic that nobody queries, and transactions and
 compaction come right with the committed read. The price is a scan after each change of leader, and a bound on the number of keys.
 
 **Linearizability.** The goroutine answers a query only after a linearizable read that began later and reached its own stable end. Stopping at an earlier end would be wrong,
@@ -75,4 +75,4 @@ The goal of 10 ms is met on an idle disk, and beside appends in memory. The last
 
 **Append CPU.** In the six runs on the disk, the nodes' CPU for each append rose by 6.2, 3.2, 2.9, 1.5, 0.8 and -0.6% with the index, which is near the noise. Profiles of 10 s give the index's own share
 of all three nodes, while every record has a new key: 1.2% at 20,000 single records per second, and 5.4% at 60,000 per second in batches of 100. It costs about 1.1 µs for each record, of which
-the map takes 0.6 to 0.8. So the goal of 3% is missed for large batches. There is still no topic setting, because only a group that was queried in the last hour pays.
+the map takes 0.6 to 0.8. So the goal of 3% is missed for large batches. Only a group that was queried in the last hour pays, but any consumer can cause that, so the topic setting `key.lookup.enable` can refuse lookups.

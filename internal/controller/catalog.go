@@ -70,6 +70,7 @@ type TopicConfig struct {
 	UsesLogAppendTime          bool           `json:"uses_log_append_time,omitzero"`
 	TimestampBefore            TimestampLimit `json:"timestamp_before,omitzero"`
 	TimestampAfter             TimestampLimit `json:"timestamp_after,omitzero"`
+	RefusesKeyLookups          bool           `json:"refuses_key_lookups,omitzero"` // from version.Cluster5
 
 	// IsSealed makes the groups of a hidden topic refuse clients. It is no setting, but reaches their logs like one.
 	IsSealed bool `json:"is_sealed,omitzero"`

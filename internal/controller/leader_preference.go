@@ -5,7 +5,6 @@ import (
 	"regexp"
 
 	"pacelog/internal/ids"
-	"pacelog/internal/version"
 )
 
 // LeaderRackSetting names the rack in which a topic's leaders should be.
@@ -19,14 +18,6 @@ func CheckRackName(name string) error {
 		return errors.New("must be at most 64 letters, digits and the characters . _ : / -")
 	}
 	return nil
-}
-
-// checkLeaderRack refuses a change of settings that an older metadata leader could not parse again.
-func (c *Catalog) checkLeaderRack(set map[string]string) *Error {
-	if _, isSet := set[LeaderRackSetting]; !isSet {
-		return nil
-	}
-	return c.CheckClusterVersion(version.Cluster5, "the topic setting "+LeaderRackSetting)
 }
 
 // GetLeaderPreference returns whether an operator prefers a node as the leader of a group. The first node of an

@@ -44,7 +44,7 @@ func (l *layout) newTopic(view View, command *CreateTopic) (*Topic, *Error) {
 	if err := l.catalog.CheckNameIsFree(command.Name); err != nil {
 		return nil, err
 	}
-	if err := l.catalog.checkLeaderRack(command.Config); err != nil {
+	if err := l.catalog.checkTopicSettingVersions(command.Config); err != nil {
 		return nil, err
 	}
 	if IsInternalTopic(command.Name) && !command.IsInternal {
@@ -88,7 +88,7 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 		return nil, NewUnknownTopicError(command.Name)
 	}
 	topic, err := applyTopicSettings(previous, command)
-	if err = cmp.Or(err, catalog.checkLeaderRack(topic.Overrides)); err != nil {
+	if err = cmp.Or(err, catalog.checkTopicSettingVersions(topic.Overrides)); err != nil {
 		return nil, err
 	}
 	isResized := command.GroupCount != 0 && command.GroupCount != len(previous.Groups)

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/version"
 )
 
 // Names of the topic settings that other settings or packages refer to.
@@ -19,6 +20,7 @@ const (
 	CompactionRetainBytesSetting = "compaction.retain.bytes"
 	MinCompactionLagSetting      = "min.compaction.lag.ms"
 	MaxCompactionLagSetting      = "max.compaction.lag.ms"
+	KeyLookupSetting             = "key.lookup.enable"
 	minInSyncReplicasSetting     = "min.insync.replicas"
 	maxMessageBytesSetting       = "max.message.bytes"
 )
@@ -109,6 +111,16 @@ var effectiveTopicOptions = []option[TopicConfig]{
 		func(_ *TopicConfig, value string) error { return CheckRackName(value) },
 	},
 	{
+		KeyLookupSetting, TypeBoolean, "true",
+		"Allows the lookup of a key's latest value. A partition's leader keeps an index for an hour after each lookup, at about 1 µs of CPU per appended record.",
+		func(c *TopicConfig, value string) error {
+			var isEnabled bool
+			err := parseBoolean(&isEnabled, value)
+			c.RefusesKeyLookups = !isEnabled
+			return err
+		},
+	},
+	{
 		"unclean.leader.election.enable", TypeBoolean, "false",
 		"Only false is accepted. A replica whose log ends before an acknowledged record is never elected. A leader may still be backfilling earlier ones.",
 		func(_ *TopicConfig, value string) error {
@@ -170,6 +182,16 @@ const maxReplicaCount = 5
 
 func hasOption(options []option[TopicConfig], name string) bool {
 	return slices.ContainsFunc(options, func(o option[TopicConfig]) bool { return o.name == name })
+}
+
+// checkTopicSettingVersions refuses settings that an older metadata leader could not parse again.
+func (c *Catalog) checkTopicSettingVersions(set map[string]string) *Error {
+	for _, name := range []string{LeaderRackSetting, KeyLookupSetting} {
+		if _, isSet := set[name]; isSet {
+			return c.CheckClusterVersion(version.Cluster5, "the topic setting "+name)
+		}
+	}
+	return nil
 }
 
 func checkChoice(value string, choices ...string) error {

@@ -49,6 +49,9 @@ func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, princip
 	c.memory.isMultiplexed = r.ProtoMajor > 1
 	defer c.memory.Release()
 	searchTopic := func() (latestRecord, *apiError) {
+		if topic.Config.RefusesKeyLookups {
+			return latestRecord{}, newError(errInvalid, "topic %q has %s=false", topic.Name, controller.KeyLookupSetting)
+		}
 		if requestedIndex == noPartition {
 			return c.searchPartitions(r.Context(), topic, key, partitioner)
 		}
@@ -71,7 +74,7 @@ func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, princip
 	if confirmation.Wait(); topicFailure != nil {
 		return topicFailure
 	}
-	if confirmed.ID != topic.ID || len(confirmed.Groups) != len(topic.Groups) {
+	if confirmed.ID != topic.ID || len(confirmed.Groups) != len(topic.Groups) || confirmed.Config.RefusesKeyLookups != topic.Config.RefusesKeyLookups {
 		topic = confirmed
 		found, failure = searchTopic()
 	}

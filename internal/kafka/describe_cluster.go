@@ -1,8 +1,13 @@
 package kafka
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/controller"
 )
 
 const endpointTypeBrokers = 1
@@ -19,9 +24,15 @@ func (c *call) handleDescribeCluster(request *kmsg.DescribeClusterRequest) *kmsg
 		ControllerID:                int32(c.server.getControllerID(t)),
 		ClusterAuthorizedOperations: c.getClusterOperations(request.IncludeClusterAuthorizedOperations),
 	}
-	for _, b := range t.brokers {
-		address := c.getEndpoint(b)
-		response.Brokers = append(response.Brokers, kmsg.DescribeClusterResponseBroker{NodeID: int32(b.id), Host: address.host, Port: address.port, Rack: b.rack})
+	for _, id := range slices.Sorted(maps.Keys(t.catalog.Nodes)) {
+		_, isAlive := t.findBroker(id)
+		if n := t.catalog.Nodes[id]; isAlive || request.IncludeFencedBrokers && n.State != controller.NodeDecommissioned {
+			b := newBroker(n)
+			address := c.getEndpoint(b)
+			response.Brokers = append(response.Brokers, kmsg.DescribeClusterResponseBroker{
+				NodeID: int32(id), Host: address.host, Port: address.port, Rack: b.rack, IsFenced: !isAlive,
+			})
+		}
 	}
 	return response
 }

@@ -71,8 +71,8 @@ func listAPIs() map[int16]api {
 		kmsg.IncrementalAlterConfigs:    {0, 1, names, respondWith((*call).handleIncrementalAlterConfigs)},
 		kmsg.ListPartitionReassignments: {0, 0, names, respondWith((*call).handleListPartitionReassignments)},
 		kmsg.OffsetDelete:               {0, 0, names, respondWith((*call).handleOffsetDelete)},
-		kmsg.DescribeCluster:            {0, 1, small, respondWith((*call).handleDescribeCluster)},
-		kmsg.DescribeLogDirs:            {0, 4, names, respondWith((*call).handleDescribeLogDirs)},
+		kmsg.DescribeCluster:            {0, 2, small, respondWith((*call).handleDescribeCluster)},
+		kmsg.DescribeLogDirs:            {0, 5, names, respondWith((*call).handleDescribeLogDirs)},
 	} {
 		apis[key.Int16()] = description
 	}

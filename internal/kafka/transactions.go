@@ -35,7 +35,7 @@ func listTransactionAPIs() map[kmsg.Key]api {
 		kmsg.AddOffsetsToTxn:      {0, 4, small, respondWith((*call).handleAddOffsetsToTxn)},
 		kmsg.EndTxn:               {0, 5, small, encodeWith((*call).handleEndTxn)},
 		kmsg.TxnOffsetCommit:      {0, 6, maxPartitionListBytes, respondWith((*call).handleTxnOffsetCommit)},
-		kmsg.WriteTxnMarkers:      {0, 1, names, respondWith((*call).handleWriteTxnMarkers)},
+		kmsg.WriteTxnMarkers:      {0, 2, names, respondWith((*call).handleWriteTxnMarkers)},
 		kmsg.DescribeProducers:    {0, 0, names, respondWith((*call).handleDescribeProducers)},
 		kmsg.DescribeTransactions: {0, 0, names, respondWith((*call).handleDescribeTransactions)},
 		kmsg.ListTransactions:     {0, 2, names, respondWith((*call).handleListTransactions)},
