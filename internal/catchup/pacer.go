@@ -76,5 +76,6 @@ func (p *pacer) adjustLimits(now time.Duration, current load.Load, latencyFactor
 	p.receiveRate.UpdateOverPeriods(now, receivedBytes, throughputRisePeriod, throughputFallPeriod)
 	p.receiveWindow.limitToThroughput(p.receiveRate.PerSecond, maxRequestQueueTime+2*(current.RoundTrip+p.delays.jitter), minRequestQueueBytes)
 
-	p.replay.adjustBytes(rawDelay, max(time.Duration(float64(current.Budget.Network)*latencyFactor), 1)) // its bursts would be taken for jitter
+	replayBudget := max(time.Duration(float64(current.Budget.Network)*latencyFactor), 1)
+	p.replay.adjustBytes(rawDelay, replayBudget, p.sendRate.PerSecond > initialReplayBytes) // its bursts would be taken for jitter
 }

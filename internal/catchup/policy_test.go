@@ -116,13 +116,22 @@ func TestReplayLimitFollowsBurstsOfQueueing(t *testing.T) {
 		for tick := range 400 {
 			limit.idleTickCount = 0
 			if tick%10 == 0 {
-				limit.adjustBytes(burstDelay, targetDelay)
+				limit.adjustBytes(burstDelay, targetDelay, false)
 			} else {
-				limit.adjustBytes(0, targetDelay)
+				limit.adjustBytes(0, targetDelay, false)
 			}
 		}
 		return limit.bytes
 	}
 	require.EqualValues(t, maxReplayBytes, adjustRepeatedly(time.Millisecond))
 	require.EqualValues(t, minReplayBytes, adjustRepeatedly(30*time.Millisecond))
+}
+
+func TestReplayLimitReturnsToItsInitialSizeBesideABackfill(t *testing.T) {
+	limit := replayLimit{bytes: maxReplayBytes}
+	for range 100 {
+		limit.idleTickCount = 0
+		limit.adjustBytes(0, 4*time.Millisecond, true)
+	}
+	require.InEpsilon(t, initialReplayBytes, limit.bytes, 2*replayGain)
 }

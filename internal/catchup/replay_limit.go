@@ -22,14 +22,15 @@ type replayLimit struct {
 	idleTickCount int // 0 if there was a response since the last tick
 }
 
-func (r *replayLimit) adjustBytes(queueDelay, budget time.Duration) {
+// adjustBytes is called in each tick. Beside a backfill, the disk keeps the responses small, so a low delay would not prove a higher bound.
+func (r *replayLimit) adjustBytes(queueDelay, budget time.Duration, isBesideBackfill bool) {
 	r.peakDelay = max(queueDelay, r.peakDelay-r.peakDelay/32)
 	ownDelay := r.peakDelay - r.ambientPeak*3/2
 	switch {
 	case r.idleTickCount >= replayIdleTickCount:
 		r.ambientPeak += (min(r.peakDelay, 2*r.ambientPeak+budget) - r.ambientPeak) / 64 // one outage must not count
 		r.bytes += (initialReplayBytes - r.bytes) * replayGain / 16
-	case ownDelay > 2*budget:
+	case ownDelay > 2*budget || isBesideBackfill && r.bytes > initialReplayBytes:
 		r.bytes *= 1 - replayGain
 	case r.idleTickCount == 0 && ownDelay < budget:
 		r.bytes *= 1 + replayGain
