@@ -90,6 +90,14 @@ The first run of 3c06bf10 had refusals during leader changes. **Kafka's append f
 Java producers with many partitions per request. Here it had 17 s of warm-up and six connections, on each of which it handles one request at a time.
 Do not read them as Kafka's best.
 
+One run of `bench/compare.sh --nodes 3 --cores 0 --groups 500 --cells bulk --duration 5s --data-dir /dev/shm`, on 16 exclusive cores of the shared VM,
+agrees with that. It sends 150 MB/s of JSON beside a tailing consumer, so the fixed costs of a node weigh more. Kafka had 20 s of warm-up, and pacelog 5. Every record was verified.
+
+| MB/s per server core | 3c06bf10 | Now | Kafka |
+|---|---|---|---|
+| Append | 35 | 66 | 67 |
+| Replay | 380 | 522 | 2,128 |
+
 ## What failed
 
 **Formatting numbers column by column,** into slots that the document loop then copies, first measured 1,320 against 990 MB/s. Alternating runs showed no gain
