@@ -75,6 +75,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [stepdown-flapping](stepdown-flapping.md): Equal overload moves no leader, an unfit node sheds its excess first, and loss on client links counts as misses.
 - [stepdown-diagnosis](stepdown-diagnosis.md): Why a stalling leader keeps its groups, and why a burst drains slowly.
 - [append-path](append-path.md): Where an append's CPU time goes, and what lowered it.
+- [active-set](active-set.md): Idle replicas leave the tick, and digests replace their heartbeats.
 - [idle-cost](idle-cost.md): The CPU time of an idle node.
 - [memory-limit](memory-limit.md): The default limit follows the machine, and connections have a budget.
 - [garbage-collector](garbage-collector.md): The space for garbage follows the cost of collecting it.
@@ -111,7 +112,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [append-health](append-health.md): The status reports failing appends, whatever the cause.
 - [transactions](transactions.md): A coordinator on the loop, serial numbers against late messages, and an index of aborts inside the log.
 - [consumer-protocol](consumer-protocol.md): KIP-848, its assignors, and offsets in transactions.
-- [fetch-sessions](fetch-sessions.md): Sessions per connection, and the cost that remains for an idle partition.
+- [fetch-sessions](fetch-sessions.md): Sessions per connection, and watches for their idle partitions.
 - [consumer-lag-and-dashboard](consumer-lag-and-dashboard.md): Consumer lag, topic rates, and a dashboard that shows when it is out of date.
 
 ## Testing and measurement

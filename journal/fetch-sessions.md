@@ -15,5 +15,22 @@ included. The times are a diagnosis, not a benchmark.
 | Full | 70,075 | 1.80, 1.22, 1.06 |
 | Session | 92 | 0.40, 0.39, 0.37 |
 
-**Missed.** The goal was a cost in proportion to the active partitions. Each fetch still plans every partition of its session, and the node still confirms and watches each.
-Removing that needs a read that stays registered in the node between fetches, and reports the groups that changed.
+## Watches
+
+Each fetch still planned every partition of its session, and the node confirmed each and registered the read with it. Now a partition without records for 250 ms is left out of the
+reads. The node keeps a watch on it, and reports its next offset or the loss of its leadership, which ends the current wait and costs a second read.
+
+| Option | Why not |
+|---|---|
+| A log of all changed groups, which each session filters | It costs each session the node's whole append rate |
+| Confirm the watched partitions through the peers' epochs | It needs an answer from every peer instead of a majority, and any election on one invalidates all |
+| **Read all partitions before a response without records** | Chosen. An empty poll still proves that the consumer has every acknowledged append, and a response with records could always omit some |
+
+Three nodes of two cores, 6,000 partitions, one franz-go consumer, and 280 appends/s, of which nine tenths go to 30 partitions. Two alternating runs on reserved cores of a shared machine; every record arrived.
+
+| | CPU per node, % of a core | Delivery p50, ms | p99, ms |
+|---|---|---|---|
+| Without watches | 84–87, 80–83 | 13.6, 12.7 | 33.2, 30.7 |
+| With | 20–22, 16 | 1.3, 1.0 | 4.0, 3.5 |
+
+**Missed.** A consumer that gets nothing reads all its partitions once per `fetch.max.wait.ms`, and a busy one every 2 s. One that names its rack has no watches, because each partition may be sent to a follower.

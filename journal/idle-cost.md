@@ -12,5 +12,4 @@ The goal is under 3% of a core with 500 replicas. Measured with `pacelog dev --n
 A node is idle after 2 s without a WAL record of a group, an election message, a change of a link or the catalog, or
 backfill. Any of these restores the 25 ms tick at once.
 
-Putting single groups to sleep would also help a node with a few busy groups among many idle ones. It was not built: every
-loop over the groups (WAL pins, health, maintenance) would need its own incremental form, for at most 5% of a core.
+Single groups were at first not made idle, because every loop over the groups seemed to need its own incremental form. [The active set](active-set.md) does that without one.

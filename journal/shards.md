@@ -132,7 +132,7 @@ previous answer, or without a connection, and keeps short cycles while those are
 
 ## Not built
 
-- **An active set.** Consensus still ticks every replica each 25 ms, now in parallel, and the other scans visit every replica. Twelve of them add up totals, which each would have to keep per replica.
+- **An active set.** It was [built later](active-set.md).
 - **Entries that stay encoded on followers.** Decoding takes 2 µs and is now parallel. A follower must decode to verify and to apply, so this would only move the cost.
 - **Flatter consensus state, and fewer allocations.** Together they could save perhaps 4 of 65 µs.
 - **Huge pages.** They gained 5% earlier, and can raise the resident size beyond the memory limit.
