@@ -13,15 +13,16 @@ const (
 	minInterval = 200 * time.Microsecond
 	maxInterval = 4 * time.Millisecond
 	// intervalPerMessage, for each message of a tick beyond busyMessagesPerTick, makes a cycle 0.28 ms at 20,000
-	// messages a second, and 1.1 ms at 100,000.
+	// messages a second, and 1 ms at 92,000.
 	intervalPerMessage = 400 * time.Nanosecond
 	// A commit takes two round trips and about 2.5 cycles. A cycle of a third of a round trip adds 40% to that.
 	roundTripDivisor = 3
 	// A commit on a pipelined loop takes about 5 cycles, which may use a fifth of the latency target.
 	latencyTargetDivisor = 25
-	// independentTargetDivisor gives the shortest cycle for an independent load, which then costs a fifth less processor
-	// time and about 2 ms more latency. A cycle twice as long saves little more. See journal/shards.md.
-	independentTargetDivisor = 50
+	// loadTargetDivisor gives the longest cycle that load alone causes, and that of any independent load, which then costs a
+	// fifth less processor time and about 2 ms more latency. A cycle twice as long saves little more. See journal/shards.md
+	// and journal/append-cost.md.
+	loadTargetDivisor = 50
 	// roundTripPeriod is the time over which the shortest round trip is taken.
 	roundTripPeriod = 500 * time.Millisecond
 	// busyMessagesPerTick is above what one client that waits for each acknowledgement can cause, so such a
@@ -46,10 +47,10 @@ func (b *Pacer) TickBatching() {
 		b.hasIndependentLoad, b.arrivals = 2*b.arrivals.DependentCount < b.arrivals.Count, process.Arrivals{}
 	}
 	loadInterval := minInterval + time.Duration(b.messageCount-busyMessagesPerTick)*intervalPerMessage
-	interval := max(loadInterval, b.roundTrip/roundTripDivisor)
-	if b.hasIndependentLoad {
-		interval = max(interval, b.Load.Budget.Target/independentTargetDivisor)
+	if maxLoadInterval := b.Load.Budget.Target / loadTargetDivisor; b.hasIndependentLoad || loadInterval > maxLoadInterval {
+		loadInterval = maxLoadInterval
 	}
+	interval := max(loadInterval, b.roundTrip/roundTripDivisor)
 	b.interval = max(min(interval, b.Load.Budget.Target/latencyTargetDivisor, maxInterval), minInterval)
 	b.isBusy = b.messageCount >= busyMessagesPerTick || (b.isBusy && b.messageCount >= busyMessagesPerTick/2)
 	// Groups with one replica cause no messages.

@@ -52,6 +52,7 @@ func TestCycleFollowsLoadAndRoundTripWithinTheLatencyTarget(t *testing.T) {
 	}{
 		{busyMessagesPerTick, 100 * time.Microsecond, 50 * time.Millisecond, 100},
 		{2300, 100 * time.Microsecond, 50 * time.Millisecond, 20},
+		{9000, 100 * time.Microsecond, 50 * time.Millisecond, 20},
 		{busyMessagesPerTick, 3 * time.Millisecond, 50 * time.Millisecond, 20},
 		{busyMessagesPerTick, 30 * time.Millisecond, 50 * time.Millisecond, 10},
 		{2500, 30 * time.Millisecond, 10 * time.Millisecond, 50},
