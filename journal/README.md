@@ -8,6 +8,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [event-loop](event-loop.md): One event loop per node; consensus covers only the log's tail, and history moves by offset.
 - [shards](shards.md): Per-group work runs in parallel phases over one WAL, and why not a WAL per shard.
 - [dense-servers](dense-servers.md): Fewer segment syncs and a pipelined loop, for 584 busy replicas per server.
+- [append-cost](append-cost.md): Assembly for the codecs, and where the rest of an append's processor time goes.
 - [cycle-length](cycle-length.md): A busy loop runs all tasks of a cycle before its shards, and no helper spins.
 - [elections](elections.md): Liveness per pair of nodes, membership changes, and nodes that lose their disks.
 - [vote-requests](vote-requests.md): A candidate requests votes while it syncs its own.

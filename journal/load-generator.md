@@ -92,3 +92,19 @@ records would already contain the later ones. Groups still share records with ea
 
 Generated telemetry is valid JSON at every size, and keeps its stamp so that results stay comparable with earlier ones. On the files above
 that stamp costs 16 to 23 compressed bytes.
+
+## 300,000 appends/s on 10,000 connections
+
+At 280,000/s on 8 exclusive cores, the generator took 25 µs per append. About 9 of those are the kernel's, which on loopback also receives for the server. The others were mostly first touches of a connection's state.
+Single runs on a busy host; the changes within a row were not measured apart.
+
+| Change | Gain |
+|---|---|
+| Cycles of up to 1 ms for sending and reading, by the rate; one reading loop per two cores; a sweep that locks only streams with a timeout due; direct writes without a copy; fetched batches without allocation | 25.0 to 22.4 µs |
+| Telemetry from a table of digits, with the same bytes | 1,316 to 846 ns alone; it is part of the row above |
+| Readers without a stack or buffer per connection, acknowledgements without allocation, a prefetch of the stream | Reading 8.3 to 5.7 µs at 60,000/s on 2 cores, and the p50 from 20 to 10 ms |
+
+**Wrong guess:** that one loop with cycles would do. It became pipelined, and then slept in a system call that held one of two processors: the p50 rose from 20 to 35 ms.
+
+On a machine whose 32 vCPUs are all busy, it still takes 25 to 28 µs. Eight cores then carry 250,000/s, and are saturated at 300,000/s.
+Its cycles add up to 2 ms of latency from 250,000/s on, and 0.15 ms up to 37,000/s.
