@@ -155,8 +155,12 @@ func (d *Directory) storeMissingIdentities() error {
 	if !isMissing {
 		return nil
 	}
+	isPrimaryCurrent := d.identity.HasSeveralDirectories
 	d.identity.HasSeveralDirectories = true
-	return d.writeIdentity(d.identity)
+	if err := d.writeIdentity(d.identity); !isPrimaryCurrent || !vfs.IsOutOfSpace(err) {
+		return err
+	}
+	return nil // the node must start, to delete files; the next start repeats the write
 }
 
 // removeUnfinishedIncarnations deletes what failed or interrupted calls of createIncarnation left. Each holds a

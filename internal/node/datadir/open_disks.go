@@ -181,15 +181,16 @@ func storeMembers(files vfs.FS, given []candidate, stored memberList, logger *sl
 	}
 	isSameSet := slices.EqualFunc(current.Members, stored.Members, func(a, b Member) bool { return a.ID == b.ID })
 	content, _ := json.Marshal(current) // plain data
-	for _, found := range given {
+	for index, found := range given {
 		var err error
 		if found.list.Version != current.Version || !slices.Equal(found.list.Members, current.Members) {
 			err = vfs.WriteSmallFile(files, path.Join(found.path, memberListName), content)
 		} else {
 			err = files.SyncDirectory(found.path) // the previous process may have ended before it did
 		}
-		// A full disk is a reason to add another. Its outdated list then yields to the newer ones.
-		if vfs.IsOutOfSpace(err) && (isSameSet || found.list.Version > 0) {
+		// The outdated list of a full secondary yields to the newer ones. The primary's must name a member before it has a
+		// witness, or a start without that member would take it for abandoned.
+		if vfs.IsOutOfSpace(err) && (isSameSet || index > 0 && found.list.Version > 0) {
 			logger.Warn("could not update the list of data directories", "path", found.path, "error", err)
 		} else if err != nil {
 			return nil, fmt.Errorf("update data directory %s: %w", found.path, err)

@@ -2,7 +2,9 @@ package datadir_test
 
 import (
 	"path"
+	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -140,6 +142,36 @@ func TestAdditionSurvivesEveryPowerLoss(t *testing.T) {
 			require.ErrorIs(t, err, vfs.ErrNewerFormat, "as earlier releases read it")
 		}
 	}
+}
+
+// failWritesWithoutSpace fails the writes to the files whose path matches pattern.
+func (m *machine) failWritesWithoutSpace(pattern string) {
+	matcher := regexp.MustCompile(pattern)
+	m.disk.SetFaultHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.Write && matcher.MatchString(path) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+func TestFailedAdditionToAFullPrimaryKeepsTheIncarnation(t *testing.T) {
+	m := newMachine(t, 1)
+	incarnation := m.start("/a", "/b").GetIncarnation()
+	m.failWritesWithoutSpace("^/[ab]/")
+	_, err := m.tryStart("/a", "/b", "/c")
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.Equal(t, incarnation, m.start("/a", "/b").GetIncarnation())
+	m.disk.SetFaultHook(nil)
+	require.Equal(t, incarnation, m.start("/a", "/b", "/c").GetIncarnation())
+}
+
+func TestAdditionNeedsSpaceOnlyForThePrimaryList(t *testing.T) {
+	m := newMachine(t, 1)
+	incarnation := m.start("/a", "/b").GetIncarnation()
+	m.failWritesWithoutSpace("^/b/|^/a/.*" + datadir.IdentityFileName)
+	require.Equal(t, incarnation, m.start("/a", "/b", "/c").GetIncarnation())
+	m.requireRefusal("last at /c, is missing", "/a", "/b")
 }
 
 func TestAbandonmentStartsANewIncarnationAtEveryPowerLoss(t *testing.T) {
