@@ -1,6 +1,7 @@
 package segment_test
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/vfs/memfs"
+	"pacelog/internal/storage/vfs/spanfs"
 )
 
 func TestOpenDoesNotSkipAllFilesOfAnUnreadableDisk(t *testing.T) {
@@ -21,6 +23,37 @@ func TestOpenDoesNotSkipAllFilesOfAnUnreadableDisk(t *testing.T) {
 	}
 	_, _, err := segment.Open(&hookedFS{fs, func(bool, int64, int) error { return syscall.EIO }}, "/store", options)
 	require.ErrorIs(t, err, syscall.EIO)
+}
+
+func TestReadablePrimaryDoesNotShowThatASecondaryWorks(t *testing.T) {
+	inner, log := memfs.New(1), generateLog(1, 2)
+	inner.AddMountPoints([]string{"/a", "/b"})
+	roots := []spanfs.Root{{Path: "/a", LabelName: "probe"}, {Path: "/b", LabelName: "probe"}}
+	for _, root := range roots {
+		require.NoError(t, vfs.WriteSmallFile(inner, root.Path+"/probe", []byte("content")))
+	}
+	span := spanfs.New(inner, roots, segment.IsDataFileName)
+	options := segment.Options{SkipsUnreadableManifest: true, SkipsUnreadableFiles: true, IsErrorLasting: true, ProbePath: "/a/probe"}
+	for disk := range roots {
+		store, _, err := segment.Open(span.NewView(func() int { return disk }), "/a/store", options)
+		require.NoError(t, err)
+		writeAndSync(t, store, log.Batches[disk:disk+1])
+	}
+	openWithUnreadable := func(prefix string) (*segment.Store, error) {
+		inner.SetFaultHook(func(operation memfs.Operation, path string) error {
+			if operation == memfs.Read && strings.HasPrefix(path, prefix) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		store, _, err := segment.Open(vfs.NewSplitFS(span, func() int { return 0 }), "/a/store", options)
+		return store, err
+	}
+	_, err := openWithUnreadable("/b/")
+	require.ErrorIs(t, err, syscall.EIO)
+	store, err := openWithUnreadable("/b/store/")
+	require.NoError(t, err)
+	require.True(t, store.GetCoverage().HasSkippedFiles)
 }
 
 func TestSuspendedSegmentKeepsItsWALFiles(t *testing.T) {

@@ -48,11 +48,12 @@ func (s *Store) listHungRanges() (ranges []Range) {
 	return ranges
 }
 
-// readOtherPage shows that the disk works by a page near segment id, or with mayUseProbe by Options.ProbePath.
+// readOtherPage shows that the disk of segment id works by a page near it, or with mayUseProbe by Options.ProbePath.
 func (s *Store) readOtherPage(id int64, mayUseProbe bool) error {
-	err := vfs.ReadNearbyPage(s.fs, s.getPath(id, segmentSuffix))
+	segmentPath := s.getPath(id, segmentSuffix)
+	err := vfs.ReadNearbyPage(s.fs, segmentPath)
 	if err != nil && mayUseProbe && s.options.ProbePath != "" {
-		return vfs.ReadNearbyPage(s.fs, s.options.ProbePath)
+		return vfs.ReadNearbyPage(vfs.LocateBeside(s.fs, s.options.ProbePath, segmentPath))
 	}
 	return err
 }

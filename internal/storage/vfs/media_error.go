@@ -25,10 +25,24 @@ func IsBadSector(read, readOther func() error) bool {
 	return true
 }
 
+// locator is an FS that spans several disks, or wraps one that may.
+type locator interface {
+	LocateBeside(name, neighbor string) (FS, string)
+}
+
+// LocateBeside returns the file system of the one disk that has the file neighbor, and the path of name there.
+func LocateBeside(fs FS, name, neighbor string) (FS, string) {
+	if spanning, isSpanning := fs.(locator); isSpanning {
+		return spanning.LocateBeside(name, neighbor)
+	}
+	return fs, name
+}
+
 // ReadNearbyPage is a readOther for IsBadSector. It succeeds if one of the first pages of path, or of the first files in
-// its directory, is readable. Zeros do not count, because an unwritten extent yields them without any I/O.
+// its directory on its disk, is readable. Zeros do not count, because an unwritten extent yields them without any I/O.
 func ReadNearbyPage(fs FS, path string) error {
 	const fileCount, pageCount = 2, 3
+	fs, path = LocateBeside(fs, path, path)
 	names, err := fs.List(filepath.Dir(path))
 	if err != nil {
 		return err

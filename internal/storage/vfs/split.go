@@ -17,6 +17,10 @@ func (f splitFS) Open(path string, mode Mode) (File, error) {
 	return file, err
 }
 
+func (f splitFS) LocateBeside(name, neighbor string) (FS, string) {
+	return LocateBeside(f.FS, name, neighbor)
+}
+
 type splitFile struct {
 	File
 	maxBytes int

@@ -87,6 +87,15 @@ func (t *tree) FindFailedDisk(err error, defaultDisk int) int {
 	return Primary
 }
 
+// LocateBeside implements vfs.LocateBeside.
+func (t *tree) LocateBeside(name, neighbor string) (vfs.FS, string) {
+	disks, err := t.findDisks(neighbor)
+	if len(disks) == 0 {
+		return t.inner, t.GetPhysicalPath(t.FindFailedDisk(err, Primary), name)
+	}
+	return t.inner, t.GetPhysicalPath(disks[0], name)
+}
+
 // checkLabel returns an error other than fs.ErrNotExist for an unmounted disk, whose files must not look deleted.
 func (t *tree) checkLabel(disk int) error {
 	_, err := t.inner.GetFileID(path.Join(t.roots[disk].Path, t.roots[disk].LabelName))
