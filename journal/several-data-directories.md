@@ -78,4 +78,16 @@ Seed 2351 showed an older fault, with one directory: a failed `open` of the abse
 A quarter of the simulator's seeds give the servers one to three directories. 600 further seeds with that forced on all passed.
 
 The directed tests also ran with it forced. Nineteen failed, and the first guess was the recovery's renames. For those that were rerun, the cause was placement: each directory had counted as 1 TB, so the groups
-were on other nodes than the scripts assume. With the shared file system counted once, only `TestNearlyStoppedLeaderYieldsToBusyFollowers` of them still failed; that was not investigated.
+were on other nodes than the scripts assume. With the shared file system counted once, only `TestNearlyStoppedLeaderYieldsToBusyFollowers` of them still failed.
+Its leader moves as it should. Its followers' disks complete 25 operations per second, of which the probes of two secondaries take four, because the simulator's directories share one queue.
+That follower's flush falls behind, commits stall for 3.5 s, and the test's last append, which has no retry, is refused as overload.
+
+## Independent tests
+
+A copy of the audit gave each node two emulated disks, and aimed each disk fault at either. `mixed`, `recover`, `salvage`, `forgotten` and `deferred-full` showed no violation.
+Neither did starts with no free byte on either disk, rollbacks of a secondary by up to 0.8 s, or 14 crashes during a recovery's rename across disks. Read errors on all secondaries at once lost no record of groups with one or three replicas.
+
+- **A failed addition quarantined the node.** With no free byte on two disks, the start with a third wrote its list only to the new disk, created its witness, and then failed on the identity.
+  The next start, without that disk, took the witness for that of an abandoned directory. A single node then needed `group recover`. The primary's list is now written first and must succeed, and the identity may fail.
+- **The primary vouched for a secondary.** A read error counts as a bad sector if another page of the store is readable, and that page could be on another disk. A store would then have skipped all files of a disk
+  with a passing error. Only a unit test showed it, because a node exits if a secondary is unreadable at its start. The other page is now on the same disk.
