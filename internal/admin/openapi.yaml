@@ -1026,15 +1026,21 @@ components:
           type: integer
         peak_inflight_bytes:
           type: integer
+        pending_read_count:
+          type: integer
         received_bytes:
           type: integer
         remaining_bytes:
+          type: integer
+        send_window_bytes:
           type: integer
         sent_bytes:
           type: integer
         snapshot_bytes:
           type: integer
         source_change_count:
+          type: integer
+        unsent_bytes:
           type: integer
         window_bytes:
           type: integer
@@ -1216,6 +1222,10 @@ components:
       type: object
     controller.RestoreTopic:
       properties:
+        end_offsets:
+          items:
+            type: integer
+          type: array
         is_finish:
           type: boolean
         name:
@@ -1273,6 +1283,10 @@ components:
           items:
             type: integer
           type: array
+        inherited_ends:
+          items:
+            type: integer
+          type: array
         is_replica_count_default:
           oneOf:
             - type: boolean
@@ -1316,6 +1330,8 @@ components:
           type: integer
         min_compaction_lag_ms:
           type: integer
+        refuses_key_lookups:
+          type: boolean
         retention_bytes:
           type: integer
         retention_ms:
@@ -1603,6 +1619,8 @@ components:
       type: object
     node.Report:
       properties:
+        active_count:
+          type: integer
         append_failures:
           items:
             $ref: '#/components/schemas/appendhealth.Failure'
@@ -1825,6 +1843,8 @@ components:
     vfs.Usage:
       properties:
         ReadBytes:
+          type: integer
+        RequestCount:
           type: integer
         SyncCount:
           type: integer
