@@ -49,6 +49,7 @@ type electionState struct {
 	isVotePending bool
 	voteTime      time.Duration
 	previousTerm  uint64 // see SetPreviousTerm
+	isFirst       bool   // see CampaignFirst
 }
 
 func (e *electionState) isScheduled() bool { return e.deadline != 0 }
@@ -92,13 +93,29 @@ func (g *Group) getElectionDelay() time.Duration {
 func (g *Group) scheduleElection(cause Cause, delay time.Duration) {
 	if g.term == 0 {
 		delay = time.Duration(g.getRank()) * initialVoterInterval
-	} else {
+	} else if !g.election.isFirst {
 		delay += time.Duration(g.getRank())*rankInterval + g.getElectionDelay()
 	}
 	if g.election.isScheduled() && cause.Reason == ReasonHigherTerm {
 		cause = g.election.cause
 	}
 	g.election.cause, g.election.deadline, g.election.preVoteCount = cause, g.host.Now()+delay, 0
+}
+
+// CampaignFirst removes the delays of the replica's rank and priority from its next election. The other voters are
+// expected to call PostponeElection. It has no effect during an election, or with a leader.
+func (g *Group) CampaignFirst() {
+	if g.role == Follower && !g.election.isVotePending && !g.hasLiveLeader() {
+		g.election.isFirst = true
+		g.scheduleElection(Cause{Reason: ReasonNoLeader}, 0)
+	}
+}
+
+// PostponeElection keeps the replica from campaigning for delay, or until it has had a leader. It still votes.
+func (g *Group) PostponeElection(delay time.Duration) {
+	if g.role != Leader && !g.hasLiveLeader() {
+		g.election.backoffDeadline = max(g.election.backoffDeadline, g.host.Now()+delay)
+	}
 }
 
 // getVoteExtension returns how much longer the election of the current term may take, if the replica has voted in it
@@ -161,7 +178,7 @@ func (g *Group) startElection(isTransfer bool) {
 	g.follower = followerState{leaderNode: g.follower.leaderNode, lag: lagTracker{caughtUpTime: g.follower.lag.caughtUpTime}}
 	window := voteWindow << min(e.failureCount, 3)
 	e.deadline = g.host.Now() + window/2 + g.host.GetJitter(window)
-	e.voteTime = g.host.Now()
+	e.voteTime, e.isFirst = g.host.Now(), false
 	e.failureCount++
 	// Requests wait until the log is durable: after a crash, a vote granted for entries that were never synced
 	// must not count for the same term. They do not wait for the candidate's own vote, which counts only once it is

@@ -106,6 +106,10 @@ func (r *Replica) StepDown(cause raft.Cause) { r.consensus.StepDown(cause) }
 
 func (r *Replica) AbstainFromElection() { r.consensus.AbstainFromElection() }
 
+func (r *Replica) CampaignFirst() { r.consensus.CampaignFirst() }
+
+func (r *Replica) PostponeElection(delay time.Duration) { r.consensus.PostponeElection(delay) }
+
 func (r *Replica) Transfer(target raft.ReplicaID, cause raft.Cause, isForced bool) error {
 	return r.consensus.Transfer(target, cause, isForced)
 }

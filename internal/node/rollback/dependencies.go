@@ -3,6 +3,7 @@ package rollback
 import (
 	"time"
 
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
@@ -82,9 +83,11 @@ type Groups interface {
 // Routes is implemented by routing.Table.
 type Routes interface {
 	FindRoute(id ids.Group) *routing.Route
+	HasLiveRemoteLeader(id ids.Group) bool
 }
 
 // Metadata is implemented by metadata.Service.
 type Metadata interface {
+	GetCatalog() *controller.Catalog
 	IsCatalogFresh() bool
 }

@@ -65,6 +65,8 @@ func (m *model) GetBoot() datadir.Boot { return datadir.Boot{Number: 2} }
 
 func (m *model) FindRoute(ids.Group) *routing.Route { return nil }
 
+func (m *model) HasLiveRemoteLeader(ids.Group) bool { return false }
+
 func (m *model) StartCall(target ids.Node, _ transport.Lane, method string, _ []byte, _ time.Duration, done func(rpc.Result)) {
 	m.hasAnyPoll = true
 	if !slices.Contains(m.answeringNodes, target) {

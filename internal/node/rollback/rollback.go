@@ -3,6 +3,7 @@
 //   - peer_position.go: peers remember how far this node's WAL was durable, and confirm or contradict its boot.
 //   - superseded.go lets a disk return after a start without it.
 //   - vote_floor.go covers the writes that no peer has heard of.
+//   - planned_leader.go uses its polls to spread the leaders after a restart of whole groups.
 //   - marker.go recognises a copied directory, for which a majority's confirmation is not enough.
 //   - divergence.go stops a replica after a rollback that passed all of those, such as a block snapshot.
 package rollback
@@ -22,10 +23,10 @@ type Detector struct {
 	*process.Context
 	Dependencies
 
-	marker             markerState
-	hasDiverged        bool // some replica has, in this boot
-	voterPolling       voterPolling
-	floorTransferCount int
+	marker         markerState
+	hasDiverged    bool // some replica has, in this boot
+	voterPolling   voterPolling
+	floorTransfers floorTransfers
 	// advancedPeers includes every peer with an unsaved sequence.
 	advancedPeers   []*peers.Peer
 	historyStep     int

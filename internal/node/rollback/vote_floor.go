@@ -53,6 +53,7 @@ type voteFloorState struct {
 	// awaitedNodes have not answered, or hold the log that the replica has yet to reach.
 	awaitedNodes []ids.Node
 	holder       holderState
+	plan         electionPlan
 }
 
 func (d *Detector) getVoterState(g *group.Group) voterState {
@@ -219,6 +220,7 @@ func (d *Detector) updateVoteFloor(g *group.Group, answers voterStates) {
 		g.LowerVoteFloor(longest.logEnd)
 		d.applyEvent(g, votersAnswered)
 		f.awaitedNodes = []ids.Node{longest.node}
+		d.planElection(g, answers, longest.logEnd)
 	}
 }
 

@@ -1,0 +1,92 @@
+package rollback
+
+import (
+	"slices"
+	"time"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/raft"
+)
+
+// After a restart, only the longest log can win an election. The nodes that stopped last would then lead most groups,
+// and keep them for a minute. So if all voters of a group have restarted, they derive the same planned leader from the
+// membership. It fetches the longest log and campaigns at once, and the others wait for it. Safety depends on none of this.
+
+const (
+	// maxPlannedLag is how many entries the planned leader may lack. It leads with a gap until it has backfilled them.
+	maxPlannedLag = 4096
+	// plannedLeaderTimeout is how long the other voters wait for it.
+	plannedLeaderTimeout = time.Second
+)
+
+// electionPlan is made once per process, from the first poll that all awaited voters have answered.
+type electionPlan struct {
+	isDecided, isPlannedLeader bool
+}
+
+// getPlannedLeader returns the first initial voter, which placement has spread evenly. After a membership change, the
+// first voter is merely the oldest, so the group's ID selects one.
+func getPlannedLeader(id ids.Group, membership *raft.Membership) raft.Member {
+	voters := slices.DeleteFunc(slices.Clone(membership.Members), func(member raft.Member) bool { return !member.IsVoter })
+	switch {
+	case len(voters) == 0:
+		return raft.Member{}
+	case int(membership.NextID) == len(voters)+1:
+		return voters[0]
+	}
+	const fibonacciMultiplier = 0x9e3779b97f4a7c15
+	return voters[(uint64(id)*fibonacciMultiplier>>32)%uint64(len(voters))]
+}
+
+func (d *Detector) planElection(g *group.Group, answers voterStates, longestEnd raft.LogEnd) {
+	f := &getState(g).voteFloor
+	if !f.plan.isDecided && d.isRestartedGroup(g, answers) {
+		planned := getPlannedLeader(g.ID, f.membership)
+		state, hasAnswered := answers[planned.Node][g.ID]
+		if planned.Node == d.Config.ID {
+			state, hasAnswered = d.getVoterState(g), true
+		}
+		registered := d.Metadata.GetCatalog().Nodes[planned.Node]
+		switch {
+		case !hasAnswered || state.replica != planned.ID || state.logEnd.Index+maxPlannedLag < longestEnd.Index:
+		case registered != nil && registered.State != controller.NodeActive:
+		case planned.Node != d.Config.ID:
+			g.PostponeElection(plannedLeaderTimeout)
+		default:
+			f.plan.isPlannedLeader = len(g.GetGaps()) == 0 // an older gap may be of any size
+		}
+	}
+	f.plan.isDecided = true
+	d.advancePlannedLeader(g)
+}
+
+// isRestartedGroup reports that g has had a leader only before this process, and that no answering voter has been
+// running for long enough to be preferred.
+func (d *Detector) isRestartedGroup(g *group.Group, answers voterStates) bool {
+	if g.ID == ids.MetadataGroup || d.marker.isCopy || g.GetTerm() == 0 || g.HasHadLeader() {
+		return false
+	}
+	answerCount := 0
+	for _, member := range getState(g).voteFloor.membership.Members {
+		if _, hasAnswered := answers[member.Node][g.ID]; hasAnswered && member.CanVote() {
+			if !d.Peers.EnsurePeer(member.Node).Health.IsInElectionBackoff {
+				return false
+			}
+			answerCount++
+		}
+	}
+	return answerCount > 0 && !d.Routes.HasLiveRemoteLeader(g.ID)
+}
+
+// advancePlannedLeader follows each poll and each extension of the log.
+func (d *Detector) advancePlannedLeader(g *group.Group) {
+	if !getState(g).voteFloor.plan.isPlannedLeader || g.HasHadLeader() {
+		return
+	}
+	g.CampaignFirst()
+	if g.HasVoteFloor() {
+		d.fetchHolderLog(g)
+	}
+}
