@@ -105,7 +105,7 @@ func TestRestartedMajorityDoesNotWaitForALostLongerLog(t *testing.T) {
 	runScenario(t, 3, 3, func(s *scenario) {
 		_, resume := s.suspendLeaderWrite()
 		s.restartAllServers(resume)
-		s.network.shouldDrop = func(_ route, lane transport.Lane) bool { return lane == transport.Live }
+		s.network.shouldDrop = func(_ route, lane transport.Lane) bool { return lane != transport.Control }
 		s.scheduler.RunFor(500 * time.Millisecond)
 		require.True(t, s.leader.getReplica(dataGroup).HasVoteFloor())
 		s.followers[0].cutPower()
