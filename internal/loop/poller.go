@@ -2,17 +2,13 @@ package loop
 
 import (
 	"fmt"
-	"runtime"
-	"slices"
 	"sync"
-	"sync/atomic"
 )
 
 const (
-	// maxEventCount bounds the sockets that one batch reads.
+	// maxEventCount bounds the sockets that one system call reports, and maxPollCount those calls in one batch.
 	maxEventCount = 512
-	// readersPerHelper is the number of ready readers that repays the wakeup of another goroutine.
-	readersPerHelper = 24
+	maxPollCount  = 128
 )
 
 // readiness is what the poller reports once per change of a socket.
@@ -51,62 +47,21 @@ func (t *socketTable) getSocket(descriptor int) *Socket {
 	return t.sockets[descriptor]
 }
 
-// readSockets resumes the readers that have input, and reports whether there may be more of them.
+// readSockets resumes the urgent readers that have input and a part of the others, and reports whether the next batch
+// should follow at once. It takes all events, because the kernel would report an urgent socket after thousands of others.
 func (l *Realtime) readSockets() bool {
-	readers := l.readers[:0]
-	hasMore := l.poller.visitEvents(func(descriptor int, ready readiness) {
-		if s := l.sockets.getSocket(descriptor); s != nil && s.handleEvent(ready) {
-			readers = append(readers, s)
-		}
-	})
-	l.resumeReaders(readers)
-	clear(readers)
-	l.readers = readers
-	return hasMore
-}
-
-// resumeReaders does not wait for its helpers. What they post late goes into the next batch.
-func (l *Realtime) resumeReaders(readers []*Socket) {
-	urgentCount := 0
-	for index, s := range readers {
-		if s.input.isUrgent {
-			readers[urgentCount], readers[index] = s, readers[urgentCount]
-			urgentCount++
-		}
+	readers, hasMore := &l.readers, true
+	for count := 0; hasMore && count < maxPollCount; count++ {
+		hasMore = l.poller.visitEvents(func(descriptor int, ready readiness) {
+			switch s := l.sockets.getSocket(descriptor); {
+			case s == nil || !s.handleEvent(ready):
+			case s.input.isUrgent:
+				readers.urgent = append(readers.urgent, s)
+			default:
+				readers.waiting = append(readers.waiting, s)
+				l.pipeline.readerCount++
+			}
+		})
 	}
-	urgent, others := readers[:urgentCount], readers[urgentCount:]
-	l.pipeline.readerCount += len(others)
-	switch {
-	case l.IsPipelined() && len(others) > 0:
-		startHelpers(others, 1+len(others)/readersPerHelper)
-		runReaders(urgent)
-	case len(others) >= readersPerHelper:
-		runRemaining := startHelpers(others, len(others)/readersPerHelper)
-		runReaders(urgent)
-		runRemaining()
-	default:
-		runReaders(readers)
-	}
-}
-
-func runReaders(readers []*Socket) {
-	for _, s := range readers {
-		s.runReader(true)
-	}
-}
-
-// startHelpers shares readers among up to helperCount goroutines, and returns what each of them runs.
-func startHelpers(readers []*Socket, helperCount int) (runRemaining func()) {
-	shared := slices.Clone(readers)
-	var takenCount atomic.Int64
-	runRemaining = func() {
-		for count := takenCount.Add(1); count <= int64(len(shared)); count = takenCount.Add(1) {
-			shared[count-1].loop.HelpLoop()
-			shared[count-1].runReader(true)
-		}
-	}
-	for range min(helperCount, (runtime.GOMAXPROCS(0)+1)/2) {
-		go runRemaining()
-	}
-	return runRemaining
+	return l.resumeReaders() > 0 && len(readers.waiting) > 0 || hasMore
 }

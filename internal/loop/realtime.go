@@ -25,9 +25,9 @@ type Realtime struct {
 	// These belong to the goroutine that runs the batch.
 	inputTime     time.Duration // the end of DeferInput, or 0
 	timerTime     time.Duration // what the poller's timer is set to
-	readers       []*Socket     // those that the batch has to resume
-	needsPoll     bool          // a cycle has begun since the last poll, or that has left events
-	signaledCount int           // readers that the batch has resumed for a signal
+	readers       readyReaders
+	needsPoll     bool // a cycle has begun since the last poll, or that has left input
+	signaledCount int  // readers that the batch has resumed for a signal
 	pipeline      pipeline
 	// nextJob is not nil while a worker runs the batch. It receives the job that the worker takes next.
 	nextJob *job
@@ -158,8 +158,10 @@ func (l *Realtime) runBatch() bool {
 		l.pipeline.reset()
 	}
 	l.statistics.batchCount.Add(1)
-	l.statistics.busyTime.Add(int64(l.Now() - startTime))
-	return l.hasTasks() || l.IsPipelined() || !l.isClosed && (l.needsPoll || l.isInputDue())
+	duration := l.Now() - startTime
+	l.statistics.busyTime.Add(int64(duration))
+	l.readers.finishBatch(duration)
+	return l.hasTasks() || l.IsPipelined() || len(l.readers.waiting) > 0 || !l.isClosed && (l.needsPoll || l.isInputDue())
 }
 
 // pollSockets is called, and returns, with the mutex held.
