@@ -78,6 +78,9 @@ type Group struct {
 	IsStalled bool
 	// Alternatives are the voters that may have done better for some seconds; see Fallback.
 	Alternatives []ids.Node
+	// IsUnserved means that this node is overloaded, has appended nothing to the group for StallTimeout although clients
+	// try, and that the other nodes have a much faster majority. It moves to an alternative regardless of MayMove.
+	IsUnserved bool
 }
 
 // getPreferenceRank is lower for a preferred node.

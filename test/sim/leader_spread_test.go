@@ -70,7 +70,6 @@ func TestLeadersAreEvenAfterAStaggeredPowerLoss(t *testing.T) {
 			c.scheduler.RunFor(20 * time.Millisecond)
 		}
 		duration := c.awaitAllLeaders()
-		t.Log(duration, c.listLeaderCounts())
 		require.Equal(t, slices.Repeat([]int{spreadGroupCount / spreadServerCount}, spreadServerCount), c.listLeaderCounts())
 		require.Less(t, duration, time.Second)
 	})
@@ -86,7 +85,6 @@ func TestRestartedGroupsDoNotWaitForAnAbsentPlannedLeader(t *testing.T) {
 			s.start()
 		}
 		duration := c.awaitAllLeaders()
-		t.Log(duration, c.listLeaderCounts())
 		require.Less(t, duration, 2500*time.Millisecond) // the check of the disks waits 2 s for it
 		c.servers[0].start()
 	})
@@ -102,7 +100,6 @@ func TestLeadersAreEvenAfterTheLossOfARack(t *testing.T) {
 		c.appendForOneSecond()
 		c.awaitAllLeaders()
 		counts := c.listLeaderCounts()
-		t.Log(counts)
 		require.LessOrEqual(t, slices.Max(counts), spreadGroupCount/len(counts)*5/4, "%v", counts)
 		for _, s := range rack {
 			s.start()

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
+)
+
+// floodRecentLeader gives all groups to s.leader, which starts their minute, and floods them while the disks of
+// slowServers take almost a second per write. That is no disk failure, and each admitted append commits promptly.
+func (s *scenario) floodRecentLeader(slowServers ...*server) (groups []ids.Group) {
+	s.execute(controller.Command{CreateTopic: &controller.CreateTopic{Name: "more", GroupCount: 24, ReplicaCount: 3}})
+	s.scheduler.RunFor(5 * time.Second)
+	for _, id := range s.catalog.Topics["more"].Groups {
+		if previous := s.findLeader(id); previous != s.leader.process {
+			s.awaitCall("a transfer", func(done func(error)) { previous.node.TransferLeader(id, s.leader.config.ID, true, done) })
+			groups = append(groups, id)
+		}
+	}
+	for _, slow := range slowServers {
+		slow.extraDiskDelay = 800 * time.Millisecond
+	}
+	s.runLoad(15*time.Second, 500*time.Millisecond, 0, 30_000, groups...)
+	for _, slow := range slowServers {
+		slow.extraDiskDelay = 0
+	}
+	return groups
+}
+
+func TestGroupsThatGetNoAppendLeaveAnOverloadedLeaderWithinItsMinute(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 3, 3, func(s *scenario) {
+		groups := s.floodRecentLeader(s.leader)
+		movedCount := 0
+		for _, id := range groups {
+			if slices.Equal(s.listChangeReasons(id), []string{leadership.ReasonOperator, leadership.ReasonStall}) {
+				movedCount++
+			} else {
+				require.Equal(t, []string{leadership.ReasonOperator}, s.listChangeReasons(id))
+			}
+		}
+		require.Greater(t, movedCount, len(groups)/2)
+	})
+}
+
+func TestGroupsThatGetNoAppendStayIfAllNodesAreOverloaded(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 3, 3, func(s *scenario) {
+		for _, id := range s.floodRecentLeader(s.servers...) {
+			require.Equal(t, []string{leadership.ReasonOperator}, s.listChangeReasons(id))
+		}
+	})
+}
