@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/replica"
 )
@@ -72,6 +73,24 @@ func TestLeadersAreEvenAfterAStaggeredPowerLoss(t *testing.T) {
 		duration := c.awaitAllLeaders()
 		require.Equal(t, slices.Repeat([]int{spreadGroupCount / spreadServerCount}, spreadServerCount), c.listLeaderCounts())
 		require.Less(t, duration, time.Second)
+	})
+}
+
+func TestPreferredRackLeadsAfterARestart(t *testing.T) {
+	t.Parallel()
+	runSpreadScenario(t, func(c *cluster) {
+		command := controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic0", SetConfig: map[string]string{"leader.rack": "rack-1"}}}
+		c.awaitCall("a command", func(done func(error)) { c.servers[0].process.node.Execute(command, commandTimeout, done) })
+		c.scheduler.RunFor(tailExpiry) // saves the commit index of the catalog
+		for _, s := range c.servers {
+			s.kill()
+		}
+		for _, s := range c.servers {
+			s.start()
+		}
+		c.awaitAllLeaders()
+		counts := c.listLeaderCounts()
+		require.Equal(t, spreadGroupCount, counts[0]+counts[3], "%v", counts)
 	})
 }
 

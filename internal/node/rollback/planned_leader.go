@@ -27,13 +27,17 @@ type electionPlan struct {
 }
 
 // getPlannedLeader returns the first initial voter, which placement has spread evenly. After a membership change, the
-// first voter is merely the oldest, so the group's ID selects one.
-func getPlannedLeader(id ids.Group, membership *raft.Membership) raft.Member {
+// first voter is merely the oldest, so the group's ID selects one. An operator's preference limits the choice.
+func getPlannedLeader(id ids.Group, membership *raft.Membership, isPreferred func(ids.Node) bool) raft.Member {
 	voters := slices.DeleteFunc(slices.Clone(membership.Members), func(member raft.Member) bool { return !member.IsVoter })
+	isInitial := int(membership.NextID) == len(voters)+1
+	if slices.ContainsFunc(voters, func(member raft.Member) bool { return isPreferred(member.Node) }) {
+		voters = slices.DeleteFunc(voters, func(member raft.Member) bool { return !isPreferred(member.Node) })
+	}
 	switch {
 	case len(voters) == 0:
 		return raft.Member{}
-	case int(membership.NextID) == len(voters)+1:
+	case isInitial && voters[0].ID == 1:
 		return voters[0]
 	}
 	const fibonacciMultiplier = 0x9e3779b97f4a7c15
@@ -43,12 +47,13 @@ func getPlannedLeader(id ids.Group, membership *raft.Membership) raft.Member {
 func (d *Detector) planElection(g *group.Group, answers voterStates, longestEnd raft.LogEnd) {
 	f := &getState(g).voteFloor
 	if !f.plan.isDecided && d.isRestartedGroup(g, answers) {
-		planned := getPlannedLeader(g.ID, f.membership)
+		catalog := d.Metadata.GetCatalog()
+		planned := getPlannedLeader(g.ID, f.membership, catalog.GetLeaderPreference(g.ID))
 		state, hasAnswered := answers[planned.Node][g.ID]
 		if planned.Node == d.Config.ID {
 			state, hasAnswered = d.getVoterState(g), true
 		}
-		registered := d.Metadata.GetCatalog().Nodes[planned.Node]
+		registered := catalog.Nodes[planned.Node]
 		switch {
 		case !hasAnswered || state.replica != planned.ID || state.logEnd.Index+maxPlannedLag < longestEnd.Index:
 		case registered != nil && registered.State != controller.NodeActive:
@@ -82,7 +87,7 @@ func (d *Detector) isRestartedGroup(g *group.Group, answers voterStates) bool {
 
 // advancePlannedLeader follows each poll and each extension of the log.
 func (d *Detector) advancePlannedLeader(g *group.Group) {
-	if !getState(g).voteFloor.plan.isPlannedLeader || g.HasHadLeader() {
+	if !getState(g).voteFloor.plan.isPlannedLeader || g.HasHadLeader() || g.GetElectionPriority() > raft.LowPriority {
 		return
 	}
 	g.CampaignFirst()
