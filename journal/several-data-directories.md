@@ -87,6 +87,9 @@ That follower's flush falls behind, commits stall for 3.5 s, and the test's last
 A copy of the audit gave each node two emulated disks, and aimed each disk fault at either. `mixed`, `recover`, `salvage`, `forgotten` and `deferred-full` showed no violation.
 Neither did starts with no free byte on either disk, rollbacks of a secondary by up to 0.8 s, or 14 crashes during a recovery's rename across disks. Read errors on all secondaries at once lost no record of groups with one or three replicas.
 
+A sole voter with `delete.retention.ms=0` lost the last 0.3 to 0.8 s of its secondary 14 times, during compaction. The node noticed none as a rollback. Of 56 groups, 26 then had a gap, and refused
+reads there. The others returned the latest value of every key.
+
 - **A failed addition quarantined the node.** With no free byte on two disks, the start with a third wrote its list only to the new disk, created its witness, and then failed on the identity.
   The next start, without that disk, took the witness for that of an abandoned directory. A single node then needed `group recover`. The primary's list is now written first and must succeed, and the identity may fail.
 - **The primary vouched for a secondary.** A read error counts as a bad sector if another page of the store is readable, and that page could be on another disk. A store would then have skipped all files of a disk
