@@ -16,6 +16,14 @@ An ideal queue ends at 44 s, and the goal is 60 s. Real figures are single runs 
 
 Only the second row compares equal hosts. It suggests that most of the first row's difference is the host's.
 
+Other single runs:
+
+| Workload | Result |
+|---|---|
+| Records of 8 KB at 47% of the disks, on 12 cores | p99 of 12 to 29 ms per 5 s, and 46 ms at the step of the load |
+| 1,000 producers beside 900 idle groups | p99 of 41 to 138 ms |
+| Three nodes on two cores, 32,000 appends/s for 15 s, tmpfs | Both builds have drained 2 s after its end. The worst p99 was 4.0 s against 1.0 s for ea1ff983, after one WAL write of 457 ms; this was not repeated |
+
 ## Each change
 
 | Finding | Change | Gain by itself, in virtual time |

@@ -25,6 +25,15 @@ Three nodes, of which one is down, 500 groups, 200 franz-go producers, tmpfs, on
 
 The spinning helpers were an experiment, and were not committed.
 
+## Whole workloads
+
+Single runs of 9eb4c096 on 22 cores of a busy machine, which the nodes shared with a generator that took 7 to 8 of them. Neither meets 50 ms.
+
+| Workload | p99 per 5 s |
+|---|---|
+| One of three nodes is stopped from 10 to 40 s, at 120,000 appends/s | 135 to 334 ms until it has stopped; 63 to 78 ms with two nodes; 95 ms during the catch-up, which took 7.5 s; 32 ms at 80,000/s |
+| Six nodes at 120,000 appends/s | 146 and 155 ms, against 179 and 221 ms for ea1ff983. The generator's own lag was 17 to 34 ms |
+
 ## Wrong guesses
 
 - Late helpers seemed to be the limit, because a shard run used 2.5 of 9 threads. That was on 20 cores that the generator shared. On an idle machine it uses 3.9, and with spinning helpers the loop only waited longer at the barrier.

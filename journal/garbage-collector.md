@@ -43,3 +43,6 @@ After each collection the node now sets the space for garbage to the largest of 
 |---|---|---|
 | One of three nodes patched at 120,000 appends/s: peak resident memory; CPU per append | 2,138 MiB; 72 µs | 1,315 MiB; 73 µs |
 | Its collections per second | 0.5 | 1.0 |
+
+A rack restart on six nodes at 24,000 appends/s, for 40 s, side by side on 11 cores each, three runs: 3c06bf10 peaked at 380 to 384 MiB with 150 to 152 µs of CPU per append, and ce7c95ac at 391 to 407 MiB with 158 to 163 µs.
+The latter was in step after 7 s, and the former after 14 s or more.
