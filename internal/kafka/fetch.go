@@ -90,7 +90,7 @@ func (c *call) handleFetch(request *kmsg.FetchRequest) error {
 	catalog, plan := c.server.node.GetCatalog(), c.planFetch(request, nil)
 	deadline := time.Now().Add(plan.read.MaxWait)
 	groups, copiedBytes, err := c.readWithinBudget(&plan.read)
-	for err == nil && c.ctx.Err() == nil && c.fetchSession.extendRead(request, plan, &deadline) {
+	for err == nil && c.ctx.Err() == nil && c.fetchSession.extendRead(request, plan, deadline) {
 		c.responseMemory.Release()
 		plan.release()
 		plan = c.planFetch(request, nil)

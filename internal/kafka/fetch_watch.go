@@ -13,13 +13,13 @@ import (
 )
 
 // A session reads only the partitions that have had records lately. The node watches the others, and reports those that change.
-// A response without records still follows a read of all partitions, so it proves that the consumer has every acknowledged append.
+// Each fetch confirms their leader too, so an omitted partition has no append that was acknowledged before the request.
 
 const (
 	// watchDelay keeps a partition with steady traffic from the second read that a report costs.
 	watchDelay = 250 * time.Millisecond
-	// fullReadInterval bounds how late a busy session learns of a new log start, or of a leader that this node does not know yet.
-	fullReadInterval = 2 * time.Second
+	// fullReadInterval bounds how late a session learns of a new log start.
+	fullReadInterval = 5 * time.Second
 )
 
 // sessionWatch is the part of a fetchSession that tracks its watched partitions.
@@ -28,6 +28,7 @@ type sessionWatch struct {
 	watched map[ids.Group]*sessionEntry
 	// isAllowed is false for a consumer with a rack, whose partitions may each be sent to another replica.
 	isAllowed    bool
+	isConfirmed  bool // the watches, in the current fetch
 	fullReadTime time.Time
 	catalog      *controller.Catalog // at fullReadTime; another may have revoked a right
 }
@@ -69,7 +70,7 @@ func (s *fetchSession) takeChanges() bool {
 // selectUnwatched ends the watches of the partitions that the first read of request must cover.
 func (s *fetchSession) selectUnwatched(request *kmsg.FetchRequest, catalog *controller.Catalog) {
 	s.takeChanges()
-	s.isAllowed = request.Rack == ""
+	s.isAllowed, s.isConfirmed = request.Rack == "", false
 	if !s.isAllowed || len(request.ForgottenTopics) > 0 || catalog != s.catalog || time.Since(s.fullReadTime) >= fullReadInterval {
 		s.catalog = catalog
 		s.endAllWatches()
@@ -81,7 +82,14 @@ func (s *fetchSession) requestWatches(plan *fetchPlan) {
 	if s.id == 0 || !s.isAllowed {
 		return
 	}
-	plan.read.Watch = s.watch
+	switch plan.read.Watch = s.watch; {
+	case len(s.watched) == 0:
+		plan.read.WatchMode = node.RenewWatch
+	case s.isConfirmed:
+		plan.read.WatchMode = node.KeepWatch
+	default:
+		plan.read.WatchMode = node.ConfirmWatch
+	}
 	minRecordTime := time.Now().Add(-watchDelay)
 	for index, partition := range plan.partitions {
 		if partition.err == nil {
@@ -91,24 +99,20 @@ func (s *fetchSession) requestWatches(plan *fetchPlan) {
 }
 
 // extendRead reports whether the completed read of plan must be repeated, and then adds the missing partitions to request.
-// The repetition may wait until deadline.
-func (s *fetchSession) extendRead(request *kmsg.FetchRequest, plan *fetchPlan, deadline *time.Time) bool {
-	if plan.read.Watch == nil {
+func (s *fetchSession) extendRead(request *kmsg.FetchRequest, plan *fetchPlan, deadline time.Time) bool {
+	read := &plan.read
+	if read.Watch == nil {
 		return false
 	}
-	copiedBytes, sharedBytes := countEncodedBytes(plan.read.Groups)
-	recordBytes := copiedBytes + sharedBytes
-	hasError := len(plan.read.Groups) < len(plan.partitions) ||
-		slices.ContainsFunc(plan.read.Groups, func(read node.GroupRead) bool { return read.Err != nil })
-	switch {
-	case recordBytes >= max(1, plan.read.MinBytes):
-		return false
-	case time.Now().Before(*deadline) && !hasError && s.takeChanges():
-	case recordBytes > 0 || len(s.watched) == 0:
-		return false
-	default:
+	copiedBytes, sharedBytes := countEncodedBytes(read.Groups)
+	hasError := len(read.Groups) < len(plan.partitions) || slices.ContainsFunc(read.Groups, func(part node.GroupRead) bool { return part.Err != nil })
+	switch s.isConfirmed = true; {
+	case read.WatchMode == node.ConfirmWatch && !read.IsWatchConfirmed:
 		s.endAllWatches()
-		*deadline = time.Time{}
+	case read.HasEarlierChanges:
+		s.takeChanges()
+	case copiedBytes+sharedBytes >= max(1, read.MinBytes) || hasError || time.Now().After(deadline) || !s.takeChanges():
+		return false
 	}
 	s.listEntries(request)
 	return true

@@ -94,3 +94,10 @@ var (
 
 // ListAppendFailureCauses returns every value of appendhealth.Failure.Cause.
 func ListAppendFailureCauses() []string { return appends.ListAppendFailureCauses() }
+
+// The modes of a ReadWatch.
+const (
+	RenewWatch   = reads.RenewWatch
+	ConfirmWatch = reads.ConfirmWatch
+	KeepWatch    = reads.KeepWatch
+)

@@ -187,7 +187,7 @@ func (n *Node) connectComponents(config Config, environment Environment, disks *
 		Access: &n.access, Reads: &n.reads, Metadata: &n.metadata, Transactions: &n.transactions,
 	})
 	n.reads.Init(n.process, reads.Dependencies{
-		CatchUp: n.catchUp, Groups: &n.groups, Stores: &n.stores, Flusher: &n.flusher, Backfill: &n.backfill,
+		Rounds: &n.rounds, CatchUp: n.catchUp, Groups: &n.groups, Stores: &n.stores, Flusher: &n.flusher, Backfill: &n.backfill,
 		Health: &n.health, Access: &n.access, Calls: &n.calls,
 	})
 	n.retention.Init(n.process, retention.Dependencies{

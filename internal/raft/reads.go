@@ -35,3 +35,11 @@ func (g *Group) ConfirmRound(startedRound uint64) uint64 {
 		return l.followers[i].round
 	})
 }
+
+// AppendFollowerEpochs appends the epoch in which each member last confirmed this term, or 0. It requires the Leader role.
+func (g *Group) AppendFollowerEpochs(epochs []uint64) []uint64 {
+	for _, f := range g.leader.followers {
+		epochs = append(epochs, f.epoch)
+	}
+	return epochs
+}

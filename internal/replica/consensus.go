@@ -120,6 +120,10 @@ func (r *Replica) Reconfigure(placements []raft.Placement, getRack raft.RackFunc
 
 func (r *Replica) SetDiskless(isDiskless bool) { r.consensus.SetDiskless(isDiskless) }
 
+func (r *Replica) AppendFollowerEpochs(epochs []uint64) []uint64 {
+	return r.consensus.AppendFollowerEpochs(epochs)
+}
+
 func (r *Replica) RequestRound() { r.consensus.RequestRound() }
 
 func (r *Replica) ConfirmRound(startedRound uint64) uint64 {

@@ -172,3 +172,30 @@ func TestWatchReportsAnIdleGroupOnceAndEndsTheWait(t *testing.T) {
 		require.Equal(t, []ids.Group{dataGroup}, watch.TakeChanges())
 	})
 }
+
+func TestWatchIsNotConfirmedByALeaderThatWasReplaced(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 3, 3, func(s *scenario) {
+		watch, old := &node.ReadWatch{}, s.leader.process
+		awaitRead := func(request *node.ReadRequest) *node.ReadRequest {
+			isDone := false
+			request.Watch, request.Done = watch, func() { isDone = true }
+			old.node.Read(request)
+			old.loop.Resume()
+			s.waitUntil("the read", 3*time.Second, func() bool { return isDone })
+			return request
+		}
+		watched := []node.GroupRead{{Group: dataGroup, MaxBytes: 1000, Term: node.NoTerm, ShouldWatch: true}}
+		require.True(t, awaitRead(&node.ReadRequest{Groups: watched}).Groups[0].IsWatched)
+		s.awaitIdleGroup()
+		require.True(t, awaitRead(&node.ReadRequest{WatchMode: node.ConfirmWatch}).IsWatchConfirmed)
+
+		// The old leader has heard nothing of the election when it gets the read.
+		old.loop.Pause()
+		s.network.shouldDrop = func(path route, _ transport.Lane) bool { return path.to == s.leader.config.ID }
+		s.awaitSuccessor(2 * time.Second)
+		s.appendKeys(s.followers[slices.IndexFunc(s.followers, s.isLeader)], "later")
+		s.network.shouldDrop = nil
+		require.False(t, awaitRead(&node.ReadRequest{WatchMode: node.ConfirmWatch}).IsWatchConfirmed)
+	})
+}

@@ -16,7 +16,11 @@ func (s *Supervisor) AdvanceMembership(g *group.Group) {
 		return // an earlier leader may have acted on records that this node has not applied yet
 	}
 	now := s.Peers.GetTimeBounds().Earliest.UnixMilli()
+	previous := g.GetMembership()
 	getState(g).isLeaving = g.Reconfigure(s.getPlacements(g), s.getRack, now)
+	if g.GetMembership() != previous {
+		g.AdvanceEpoch() // a reads.Watch must not be confirmed by the previous voters
+	}
 }
 
 func (s *Supervisor) getRack(id ids.Node) string {

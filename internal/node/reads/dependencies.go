@@ -15,6 +15,7 @@ import (
 
 // Dependencies is everything outside this package that it may call.
 type Dependencies struct {
+	Rounds   Rounds
 	CatchUp  CatchUp
 	Groups   Groups
 	Stores   Stores
@@ -39,6 +40,12 @@ type Health interface {
 // CatchUp is implemented by catchup.Engine.
 type CatchUp interface {
 	TakeReplayBytes() int
+}
+
+// Rounds is implemented by rounds.Tracker.
+type Rounds interface {
+	GetEpoch() uint64
+	GetStartedRound() uint64
 }
 
 // Groups is implemented by group.Table.

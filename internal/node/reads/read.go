@@ -30,7 +30,9 @@ type pendingRead struct {
 	deadline  time.Duration
 	openCount int // confirmations, and later cold reads, in progress
 
-	isInternal     bool
+	isInternal bool
+	watchRound uint64 // the read round that confirms request.Watch, or 0
+
 	isWaiting      bool
 	isWoken        bool
 	availableBytes int64
@@ -59,7 +61,7 @@ func (s *Service) StartRead(request *Request, isInternal bool) {
 	}
 	read.openCount = len(request.Groups) + 1
 	if request.Watch != nil {
-		request.Watch.read = read
+		read.startWatch()
 	}
 	for i := range request.Groups {
 		part := &request.Groups[i]
@@ -85,6 +87,9 @@ func (s *Service) StartRead(request *Request, isInternal bool) {
 func (r *pendingRead) finishConfirmation() {
 	r.openCount--
 	if r.openCount == 0 {
+		if r.watchRound != 0 {
+			r.checkWatch()
+		}
 		r.collectOrWait()
 	}
 }

@@ -59,7 +59,11 @@ type Request struct {
 	Memory          ReadMemory
 	IsMemoryRefused bool
 	// Watch, if set, ends the wait as MaxWait does while it has changes.
-	Watch *Watch
+	Watch     *Watch
+	WatchMode WatchMode
+	// The node sets these for ConfirmWatch. If the first is true, no group that Watch has yet to report had gained an offset when
+	// the read started. The second says whether a report preceded that start.
+	IsWatchConfirmed, HasEarlierChanges bool
 	// Done is called exactly once, on the loop. It must not block.
 	Done func()
 

@@ -17,8 +17,23 @@ type Watch struct {
 	changed  []ids.Group
 	isClosed atomic.Bool
 
-	read *pendingRead // the latest; belongs to the loop
+	// These belong to the loop.
+	read    *pendingRead // the latest
+	quorums watchQuorums
 }
+
+// WatchMode is what a read does with the earlier registrations of its Watch.
+type WatchMode uint8
+
+// The watch modes.
+const (
+	// RenewWatch is for a consumer that relies on none of them.
+	RenewWatch WatchMode = iota
+	// ConfirmWatch checks, as a Linearizable read would, that this node still leads their groups.
+	ConfirmWatch
+	// KeepWatch is for a repetition of such a read.
+	KeepWatch
+)
 
 // TakeChanges returns the groups that were reported since the previous call. Any goroutine may call it.
 func (w *Watch) TakeChanges() (changed []ids.Group) {
@@ -50,7 +65,7 @@ func (r *pendingRead) registerWatch() {
 	for index, state := range r.parts {
 		part, g := &r.request.Groups[index], state.group
 		part.IsWatched = part.ShouldWatch && part.Err == nil && state.leaderTerm != 0 && !g.IsClosed && state.leaderTerm == g.GetLeaderTerm() &&
-			part.Offset == g.GetState().NextOffset && part.Offset == part.Position.LogEnd
+			part.Offset == g.GetState().NextOffset && part.Offset == part.Position.LogEnd && watch.quorums.addGroup(g)
 		if part.IsWatched && !slices.Contains(getState(g).watches, watch) {
 			dropClosedWatches(g)
 			getState(g).watches = append(getState(g).watches, watch)

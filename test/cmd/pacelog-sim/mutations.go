@@ -122,5 +122,6 @@ var mutations = []mutation{
 	{"stay-idle-during-a-store-job", []edit{{"node/stores", "state.storeUseCount++\n\tg.Activate()", "state.storeUseCount++"}}},
 	{"stay-idle-beyond-the-deadline", []edit{{"node/group", "now > timer.deadline || ", ""}}},
 	{"trust-a-different-digest", []edit{{"node/activity", "expected.Compare(new(set.GetDigests()))\n\ts.end", "quiescence.Mask(0)\n\ts.end"}}},
+	{"trust-an-unconfirmed-watch", []edit{{"node/reads", "r.request.IsWatchConfirmed = w.ownEpoch", "r.request.IsWatchConfirmed = true || w.ownEpoch"}}},
 	{"release-wal-of-idle-replicas", []edit{{"node/replicas", "pin.Sequence < oldestPin.Sequence {\n\t\toldestPin = pin", "false {\n\t\toldestPin = pin"}}},
 }
