@@ -15,7 +15,7 @@ func (s *Scheduler) CheckInvariants() error {
 		return nil // the next tick activates the replicas whose deadlines have passed
 	}
 	for _, p := range s.Peers.ListPeers() {
-		if getLinkIdentity(&p.Link) != peerKey.Get(p.Attachments).identity {
+		if getLinkIdentity(p) != peerKey.Get(p.Attachments).identity {
 			return nil
 		}
 	}

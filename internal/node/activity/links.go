@@ -15,15 +15,16 @@ import (
 // maxImmediateElectionCount elections at once delay the loop by about as much as any failover delays appends.
 const maxImmediateElectionCount = 2048
 
-// linkIdentity is the part of a raft.Link whose change ends the quiescence of its groups.
+// linkIdentity is the state of a peer whose change gives the groups with a replica there work.
 type linkIdentity struct {
 	isAlive             bool
 	incarnation         ids.Incarnation
+	cluster             ids.Cluster // a new incarnation gets replicas once it has joined
 	session, connection uint64
 }
 
-func getLinkIdentity(link *raft.Link) linkIdentity {
-	return linkIdentity{link.IsAlive, link.Incarnation, link.Session, link.Connection}
+func getLinkIdentity(p *peers.Peer) linkIdentity {
+	return linkIdentity{p.Link.IsAlive, p.Link.Incarnation, p.Cluster, p.Link.Session, p.Link.Connection}
 }
 
 // peerState is this package's state for one peer.
@@ -38,7 +39,7 @@ var peerKey = attachment.Register[peerState](&peers.Registry)
 
 func (s *Scheduler) observeLink(p *peers.Peer) {
 	state, link := peerKey.Get(p.Attachments), &p.Link
-	if identity := getLinkIdentity(link); identity != state.identity {
+	if identity := getLinkIdentity(p); identity != state.identity {
 		state.identity = identity
 		s.queueLinkUsers(link)
 	}
