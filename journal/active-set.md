@@ -13,6 +13,31 @@ An idle node needs its peers' heartbeats, about 1% of a core here, and nothing p
 records on each survivor, an estimate from the profiles, that is 0.17 s of the loop, beside the 70 ms between two candidates.
 
 
+## Results
+
+`bench/idle/run.py`, with three nodes of two cores each on an idle 32-core AMD EPYC, and 2,000 appends/s of 1 KB: 34 s steady, 8 s after a SIGKILL, and 8 s after the restart.
+3c06bf10, with its limit of replicas raised, alternated with d9402c4f, three runs each. The three workloads and the connections below ran side by side, on cores of their own.
+Ranges cover the runs and nodes. A p99 is that of the worst 5 s window. Every run that finished within its 82 s read back all its records.
+
+| | 3c06bf10 | Now | Goal |
+|---|---|---|---|
+| **20,000 groups, appends to 1,000 of them, tmpfs** | No run finished | | |
+| Idle CPU, % of a core | 102–106 | 2.0–2.8 | 5 |
+| CPU under load | 105–107, saturated | 44–52 | |
+| Steady p99, ms | | 22–25 | 50 |
+| Until every group has a leader after the kill, s | 12.8 | 1.8–2.2 | |
+| p99 after the kill; after the restart, ms | | **116–155; 66–97** | 50 |
+| Restart until ready, s | | **4.7–6.6** | 5 |
+| **5,000 groups, appends to all, one disk** | Two runs finished | | |
+| Idle CPU; under load | 9–12; 93–97 | 1.0–1.7; 64–78 | |
+| Steady p99, until the flushes begin at 30 s; from then until the kill, ms | 158–170; 305–791 | 17–25; **377–532** | 50 |
+| p99 after the kill; after the restart, ms | 150–383; 72–78 | **145–212; 67–80** | 50 |
+| Until every group has a leader; until ready, s | 0.40–0.74; 20–22 | 0.49–0.57; **7.8–8.4** | ; 5 |
+| **20,000 groups, appends to all, tmpfs** | No run reached the restart | **No run finished** | |
+| Idle CPU; under load; s until every group has a leader | | 2.2–3.0; 51–57; 1.8–2.4 | |
+
+The window from 30 to 35 s ends at about the kill, so it may include its first moments.
+
 ## Options
 
 | Question | Options | Choice |
@@ -47,6 +72,7 @@ Single runs of `bench/idle/run.py` or its precursor, with two cores per node on 
 - A leader's byte rate counted twice for half a second after its activation, once in the idle sum. That moved a leader for balance, which an unrelated test noticed.
 - Lazy WAL records at first skipped the list of sync waiters. That changed what the WAL's recycled files still held, and three recovery tests failed. The sync now just does not activate the replica.
 - The invariant found one missed activation within minutes of its arrival on main: the balancing of several disks sealed a store's files without a job.
+- It missed another until seed 1169: a wiped peer's joining the cluster changed no link, and left the replacement of its replicas to the sweep.
 - Electing groups with recent appends first did nothing for a single large topic. Metadata waits up to a second for every election in the topics that it names.
 
 ## What stands in the way
@@ -57,6 +83,7 @@ Single runs of `bench/idle/run.py` or its precursor, with two cores per node on 
 - **An idle replica's base is still copied forward in the WAL,** once per WAL target. The target grows by four times all bases, so they are at most a fifth of the writes, and nothing on an idle node beyond its probes.
   Ending that needs bases outside the WAL, which is a new format for replay, salvage and the detection of rollbacks.
 - **A group with one record still syncs its store after 30 s.** Appends spread over all 20,000 groups cost 667 such flushes per second, and a returning node needs a checkpoint and a backfill for each.
+  These are the likely causes of the two lower workloads' misses; neither was profiled on the disk.
 - **A blocked live lane, or a pause of 2.5 s, activates all quiescent groups of that link at once.** They then cost what they did before.
 - **Each change of a leader is still announced to every node,** and the comparison of histories lists all shared groups every 30 s, in one turn of 20 to 30 ms.
 - A replica with references into the WAL, or on a full disk, stays active.

@@ -20,17 +20,18 @@ included. The times are a diagnosis, not a benchmark.
 Each fetch still planned every partition of its session, and the node confirmed each and registered the read with it. Now a partition without records for 250 ms is left out of the
 reads. The node keeps a watch on it, and reports its next offset or the loss of its leadership, which ends the current wait and costs a second read.
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
 | A log of all changed groups, which each session filters | It costs each session the node's whole append rate |
-| Confirm the watched partitions through the peers' epochs | It needs an answer from every peer instead of a majority, and any election on one invalidates all |
-| **Read all partitions before a response without records** | Chosen. An empty poll still proves that the consumer has every acknowledged append, and a response with records could always omit some |
+| Confirm nothing, but read all partitions before a response without records | Built first (50a1123a), and wrong. An omitted partition claims an unchanged high watermark, also beside records of another. A leader that had been paused and replaced made that claim in 4 of 14 pauses |
+| **Confirm the watched groups by their voters' epochs** | Chosen. It was first rejected because it seemed to need an answer from every peer. Groups with the same voters and epochs share one majority, so one of them waits for all. An election on those nodes costs one read of all partitions |
 
 Three nodes of two cores, 6,000 partitions, one franz-go consumer, and 280 appends/s, of which nine tenths go to 30 partitions. Two alternating runs on reserved cores of a shared machine; every record arrived.
+These runs precede the confirmation.
 
 | | CPU per node, % of a core | Delivery p50, ms | p99, ms |
 |---|---|---|---|
 | Without watches | 84–87, 80–83 | 13.6, 12.7 | 33.2, 30.7 |
 | With | 20–22, 16 | 1.3, 1.0 | 4.0, 3.5 |
 
-**Missed.** A consumer that gets nothing reads all its partitions once per `fetch.max.wait.ms`, and a busy one every 2 s. One that names its rack has no watches, because each partition may be sent to a follower.
+**Missed.** All partitions are read every 5 s, for their log starts. A consumer that names its rack has no watches, because each partition may be sent to a follower.

@@ -38,3 +38,20 @@ A handshake cost 1.3 ms, so more than 512 waiting per core are reset, and one wh
 
 At 40,000 appends/s on one unreplicated node, socket calls take 26% of the CPU time, and parsing, validation and request buffers 10%, with four allocations. Pooling those would gain about 1%, and was not built.
 At 6,000 appends/s of 1 KB on three nodes, `BenchmarkClients` gave 476 µs per append for Kafka, 638 for HTTP to the leader and 663 through any node, at a p99 of 6, 18 and 29 ms.
+
+## A flood of connections
+
+`BenchmarkIdleConnections` and `BenchmarkReconnect`, on eight cores of an idle AMD EPYC, alternating with 3c06bf10, three runs each. The limit on open files was 20,000, of which a node now gives
+Kafka 17,500. So 25,000 connections were not run; they fit the budget from a `memory-limit` of 1,172 MiB.
+
+| 19,000 TLS connections are offered | Accepted | CPU s for all | Idle CPU, % of a core | RSS, MiB |
+|---|---|---|---|---|
+| 256 MiB, 3c06bf10 | 8,995–9,024 | 25–26 | 280–300 | 234–236 |
+| 256 MiB, now | 5,461 | 6.5–6.7 | 0.6 | 196–198 |
+| 1,536 MiB, 3c06bf10 | 19,000 | 19–25 | 0.6–1.0 | 839–915 |
+| 1,536 MiB, now | 17,500 | 17.8–17.9 | 0.6–0.8 | 468–474 |
+
+An accepted connection takes 1 ms, so by subtraction a refused one takes under 0.1 ms.
+
+One of 12 servers' share of 150,000 producers is 12,500. All logged in at once, with TLS and SCRAM, beside 15,000 appends/s. That took 28.6 and 29.1 s, at a p99 of 23 and 20 ms for the others.
+The third run failed, with a client error that was not recorded. 3c06bf10 finished one run, in 32.9 s at a p99 of 463 ms.

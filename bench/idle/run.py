@@ -12,6 +12,7 @@ import sys
 import tempfile
 import time
 import urllib.request
+from pathlib import Path
 
 NODES = (1, 2, 3)
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -44,7 +45,7 @@ class Cluster:
         process.wait()
 
     def fetch_page(self, node, path):
-        assert self.processes[node].poll() is None, f"node {node} has exited: {open(f'{self.root}/{node}.log').read()[-1000:]}"
+        assert self.processes[node].poll() is None, f"node {node} has exited: {Path(f'{self.root}/{node}.log').read_text()[-1000:]}"
         try:
             return OPENER.open(f"http://{self.get_address(node, 9094)}{path}", timeout=30).read().decode()
         except OSError:
@@ -81,7 +82,7 @@ class Cluster:
 
     def measure_cpu_percent(self, seconds):
         def read_ticks():
-            return [sum(map(int, open(f"/proc/{process.pid}/stat").read().split()[13:15])) for process in self.processes.values()]
+            return [sum(map(int, Path(f"/proc/{process.pid}/stat").read_text().split()[13:15])) for process in self.processes.values()]
         before = read_ticks()
         time.sleep(seconds)
         return [round(100 * (end - start) / os.sysconf("SC_CLK_TCK") / seconds, 1) for start, end in zip(before, read_ticks())]
@@ -109,16 +110,16 @@ def measure_cluster(cluster, options):
     result = {"groups": options.groups, "creation_s": round(time.time() - start, 1)}
     time.sleep(4)
     result["idle_cpu"] = cluster.measure_cpu_percent(options.idle_seconds)
-    phase = options.phase_seconds
+    phase, log = options.phase_seconds, os.open(f"{cluster.root}/bench.log", os.O_WRONLY | os.O_CREAT)
     bench = subprocess.Popen(cluster.pin_command(0, [
         options.binary, "bench", "events", "--json", "--brokers", ",".join(cluster.get_address(node, 9092) for node in NODES),
         "--rate", str(options.rate), "--skew", str(options.skew), "--keys", "100000", "--producers", "8", "--clients", "8",
         "--window", f"{options.window_seconds}s", "--tail-consumers", str(options.tail_consumers), "--duration", f"{options.steady_seconds + 2 * phase}s"]),
-        stdout=subprocess.PIPE, stderr=open(f"{cluster.root}/bench.log", "w"))
+        stdout=subprocess.PIPE, stderr=log)
     try:
         time.sleep(1)
         result["load_cpu"] = cluster.measure_cpu_percent(options.steady_seconds)
-        result["rss_mib"] = int(open(f"/proc/{cluster.processes[1].pid}/statm").read().split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 20
+        result["rss_mib"] = int(Path(f"/proc/{cluster.processes[1].pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 20
         start = time.time()
         cluster.stop_node(3, options.graceful)
         wait_until(lambda: set(cluster.list_leaders(1)) <= {1, 2})
@@ -128,10 +129,11 @@ def measure_cluster(cluster, options):
         cluster.start_node(3)
         result["ready_s"] = wait_until(lambda: cluster.are_ready([3]))
         output = bench.communicate()[0]
-        assert output, f"after {result}, bench printed no result: " + open(f"{cluster.root}/bench.log").read()[-1000:]
+        assert output, f"after {result}, bench printed no result: " + Path(f"{cluster.root}/bench.log").read_text()[-1000:]
         report = json.loads(output)
     finally:
         bench.kill()
+        os.close(log)
     result["p99_ms"] = [window["p99_ms"] for window in report["series"][0]["windows"]]
     if options.tail_consumers:
         result["delivery_p99_ms"] = [window["p99_ms"] for window in report["delivery"]["windows"]]
