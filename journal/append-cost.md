@@ -28,6 +28,9 @@ Kafka 4.4.0 had no fsync, 20 s of warm-up, 8 request handlers, 4 network threads
 The new build also has the shards, and the latency at low load is the price of their 1 ms cycle. At 300,000/s the generator used 7.4 to 7.6 of its 8 cores, and the nodes 5.6 to 6.4.
 In runs at 200,000/s on 5 cores per node, about a fifth of the records shared a batch, because their producer had five requests in flight.
 
+Six nodes and their franz-go generator on one such machine, at 120,000/s in all, had a worst p99 of 68.5 ms and 121 µs per append with ea1ff983, and 52.2 ms and 114 µs with 33541575 (one run each).
+Blocks were 40 and 34 µs of that. The second build lacks the assembly of the columnar decoder and of the columns, and the changes to the cycle. **The p99 of 50 ms was not measured with those.**
+
 ## Where the time goes
 
 µs per append, from `perf record -g` on exclusive cores of a busy host, one run each. The two columns at a high rate differ in load and cores, so only large differences mean much.
