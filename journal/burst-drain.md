@@ -22,7 +22,8 @@ Other single runs:
 |---|---|
 | Records of 8 KB at 47% of the disks, on 12 cores | p99 of 12 to 29 ms per 5 s, and 46 ms at the step of the load |
 | 1,000 producers beside 900 idle groups | p99 of 41 to 138 ms |
-| Three nodes on two cores, 32,000 appends/s for 15 s, tmpfs | Both builds have drained 2 s after its end. The worst p99 was 4.0 s against 1.0 s for ea1ff983, after one WAL write of 457 ms; this was not repeated |
+| Three nodes on two cores, 32,000 appends/s for 15 s, tmpfs, two runs | The worst p99 was 4.0 and 2.6 s, against 1.0 and 4.5 s for ea1ff983. Resident memory peaked at 926 and 871 MiB, against 1,564 and 2,184 |
+| The same at 60,000 appends/s for 8 s | Both builds drain at about 25 s, which is 30,000 appends/s. So goodput does not fall with twice the load |
 
 ## Each change
 
