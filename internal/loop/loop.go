@@ -13,6 +13,9 @@ type Loop interface {
 	GetWallTime() time.Time
 	// GetProcessorUsage returns the processor time of the whole process so far, and how many cores it may use.
 	GetProcessorUsage() (usedTime time.Duration, coreCount int)
+	// GetInputDelay returns how long ready sockets currently wait for the loop to read them. It is 0 while each batch reads
+	// all of them. Any goroutine may call it.
+	GetInputDelay() time.Duration
 	// Post queues task from any goroutine. Tasks run in the order of their Post calls. The task may
 	// run on the calling goroutine before Post returns, so the caller must hold no lock that it takes.
 	Post(task func())

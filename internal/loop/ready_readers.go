@@ -26,6 +26,34 @@ type readyReaders struct {
 	delegatedCount atomic.Int64
 	// readingTime is what the current batch has spent on the waiting readers, and otherTime the previous one on all else.
 	readingTime, otherTime time.Duration
+	// The first sampledCount waiting readers were ready at sampleTime. The previous such sample took sampleDuration.
+	sampledCount               int
+	sampleTime, sampleDuration time.Duration
+	delay                      atomic.Int64 // see GetInputDelay
+}
+
+// GetInputDelay implements Loop.
+func (l *Realtime) GetInputDelay() time.Duration { return time.Duration(l.readers.delay.Load()) }
+
+// removeWaiting follows the resumption of the first count waiting readers.
+func (r *readyReaders) removeWaiting(count int, getTime func() time.Duration) {
+	if r.waiting = slices.Delete(r.waiting, 0, count); len(r.waiting) == 0 {
+		if r.sampledCount > 0 {
+			r.sampledCount = 0
+			r.delay.Store(0)
+		}
+		return
+	}
+	now := getTime()
+	switch {
+	case r.sampledCount == 0:
+		r.sampledCount, r.sampleTime, r.sampleDuration = len(r.waiting), now, 0
+	case r.sampledCount <= count:
+		r.sampledCount, r.sampleTime, r.sampleDuration = len(r.waiting), now, now-r.sampleTime
+	default:
+		r.sampledCount -= count
+	}
+	r.delay.Store(int64(max(r.sampleDuration, now-r.sampleTime)))
 }
 
 func (r *readyReaders) finishBatch(duration time.Duration) {
@@ -63,7 +91,7 @@ func (l *Realtime) resumeReaders() (count int) {
 		r.runUrgent()
 		runReaders(r.waiting[:count])
 	}
-	r.waiting = slices.Delete(r.waiting, 0, count)
+	r.removeWaiting(count, l.Now)
 	return count
 }
 

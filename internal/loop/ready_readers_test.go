@@ -67,3 +67,18 @@ func TestSlowReadersAreSpreadOverBatches(t *testing.T) {
 	require.Positive(t, firstFlush)
 	require.Less(t, firstFlush, slices.Index(events, socketCount-2))
 }
+
+func TestInputDelayIsTheWaitOfTheReadersThatABatchLeaves(t *testing.T) {
+	var readers readyReaders
+	getDelay := func(now time.Duration, addedCount, removedCount int) time.Duration {
+		readers.waiting = append(readers.waiting, make([]*Socket, addedCount)...)
+		readers.removeWaiting(removedCount, func() time.Duration { return now })
+		return time.Duration(readers.delay.Load())
+	}
+	require.Zero(t, getDelay(time.Second, 30, 10))
+	require.Equal(t, time.Second, getDelay(2*time.Second, 10, 10))
+	for now := 3 * time.Second; now < 10*time.Second; now += time.Second {
+		require.Equal(t, 2*time.Second, getDelay(now, 10, 10))
+	}
+	require.Zero(t, getDelay(10*time.Second, 0, 20))
+}

@@ -17,6 +17,8 @@ type Loop struct {
 	GetDoneDelay func() time.Duration
 	// GetBatchDelay, if set, gives the time that an idle loop collects tasks before it runs them.
 	GetBatchDelay func() time.Duration
+	// InputDelay is only reported, because no input waits in a socket.
+	InputDelay time.Duration
 	// GetParallelOrder, if set, gives the permutation in which RunParallel runs its tasks.
 	GetParallelOrder func(taskCount int) []int
 	// UsesThreads makes RunParallel run each task on a goroutine, so that the race detector checks their isolation. A run
@@ -53,6 +55,9 @@ func (l *Loop) GetWallTime() time.Time { return WallOrigin.Add(l.scheduler.now +
 
 // GetProcessorUsage implements loop.Loop. Tasks take no virtual time.
 func (l *Loop) GetProcessorUsage() (usedTime time.Duration, coreCount int) { return 0, 1 }
+
+// GetInputDelay implements loop.Loop.
+func (l *Loop) GetInputDelay() time.Duration { return l.InputDelay }
 
 // SetFlush implements loop.Loop.
 func (l *Loop) SetFlush(flush func()) { l.flush = flush }

@@ -3,8 +3,10 @@ package admission
 import "time"
 
 const (
-	// maxAllowanceFactor times the latency target bounds the allowance.
-	maxAllowanceFactor = 4
+	// maxAllowanceFactor times the latency target bounds the allowance, which quiet producers wait for too. Input that waits
+	// in the sockets adds inputDelayFactor times that wait: the loop then limits the rate already, and would spend its time
+	// on refusals and their retries instead of commits.
+	maxAllowanceFactor, inputDelayFactor = 4, 2
 	// loopDelaysPerCommit covers the turns that a commit takes on the leader and a follower, with room to speed up.
 	loopDelaysPerCommit = 8
 	// timerResolution is how late a tick can be on a host that delays nothing.
@@ -22,7 +24,8 @@ const (
 
 // resourceUsage is the evidence that a delay is the window's own queue.
 type resourceUsage struct {
-	idleCores float64
+	idleCores  float64
+	inputDelay time.Duration // see loop.Loop
 	// diskHeadroom is 1 or more for prompt WAL writes without a flush backlog, and 0 or less for a saturated disk.
 	diskHeadroom float64
 	// walBusyShare is the part of the time in which a WAL write is at the disk.
@@ -41,7 +44,7 @@ func (w *window) computeAllowance() time.Duration {
 	hostDelay := loopDelaysPerCommit * max(0, w.drain.getLoopDelay()-timerResolution)
 	commitShare := float64(w.drain.getCommitCount()) / manyCommitsPerSample
 	jitter := scaleDuration(jitterFactor*w.drain.getJitter(), min(commitShare, w.usage.diskHeadroom))
-	allowance := min(hostDelay+jitter, maxAllowanceFactor*w.budget.Target)
+	allowance := min(hostDelay+jitter, maxAllowanceFactor*w.budget.Target+inputDelayFactor*w.usage.inputDelay)
 	// A disk with a queue of the whole target stays busy during any such delay, unless that queue waits for the loop.
 	idleHeadroom := (saturatedWALShare - w.usage.walBusyShare) / (saturatedWALShare - unsaturatedWALShare)
 	walHeadroom := max(1-float64(w.getWALQueueTime())/float64(w.budget.Target), idleHeadroom)

@@ -45,6 +45,7 @@ func (c *Controller) updateUsage() {
 	breadth := max(groupCount/manyGroupCount, groupShare*groupShare, breadthDecay*c.window.usage.backlogBreadth)
 	c.window.usage = resourceUsage{
 		idleCores:      float64(coreCount) - c.processorTime.PerSecond/float64(time.Second),
+		inputDelay:     c.Loop.GetInputDelay(),
 		walBusyShare:   c.WAL.GetBusyShare(),
 		backlogBreadth: min(breadth, 1),
 	}
