@@ -27,6 +27,7 @@ type Server struct {
 	coordinator *coordinator.Coordinator
 	topology    topologyCache
 	notifier    failureNotifier
+	starts      startQueue
 
 	retainedInputBytes atomic.Int64 // see maxRetainedInputBytes
 	metadataCache      metadataCache
@@ -79,6 +80,10 @@ func NewServer(config Config) *Server {
 		connections:    map[*connection]struct{}{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.starts = startQueue{
+		ctx: s.ctx, getInputDelay: config.Loop.GetInputDelay, goroutines: &s.background, dropConnection: s.dropAbandonedConnection,
+		startConnection: func(conn *net.TCPConn) { s.reportAcceptError(s.startConnection(conn)) },
+	}
 	s.background.Go(s.superviseConnections)
 	s.background.Go(func() { s.notifier.watchNodes(s.ctx) })
 	s.background.Go(func() { s.coordinator.Run(s.ctx) })
@@ -94,9 +99,8 @@ func (s *Server) Serve(listener net.Listener) error {
 	for {
 		conn, err := listener.Accept()
 		if err == nil && isHandshakeAbandoned(conn.(*net.TCPConn)) {
-			s.metrics.countClose(closeTimedOut)
-			resetConnection(conn.(*net.TCPConn))
-		} else if err == nil {
+			s.dropAbandonedConnection(conn.(*net.TCPConn))
+		} else if err == nil && !s.tryDelayConnection(conn.(*net.TCPConn)) {
 			err = s.startConnection(conn.(*net.TCPConn))
 		}
 		switch {
@@ -107,11 +111,35 @@ func (s *Server) Serve(listener net.Listener) error {
 			return err
 		default:
 			// Typically the limit on open files, which closing connections lifts.
-			s.metrics.countClose(closeAcceptError)
-			s.logLimited("cannot accept a Kafka connection", "error", err)
+			s.reportAcceptError(err)
 			time.Sleep(50 * time.Millisecond)
 		}
 	}
+}
+
+// reportAcceptError ignores nil.
+func (s *Server) reportAcceptError(err error) {
+	if err != nil {
+		s.metrics.countClose(closeAcceptError)
+		s.logLimited("cannot accept a Kafka connection", "error", err)
+	}
+}
+
+func (s *Server) dropAbandonedConnection(conn *net.TCPConn) {
+	s.metrics.countClose(closeTimedOut)
+	resetConnection(conn)
+}
+
+// tryDelayConnection holds the mutex, so that Close waits for the queue's goroutine.
+func (s *Server) tryDelayConnection(conn *net.TCPConn) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.isAtConnectionLimit() && s.starts.tryAdd(conn)
+}
+
+// isAtConnectionLimit counts the delayed connections too, because each has a descriptor. It requires the mutex.
+func (s *Server) isAtConnectionLimit() bool {
+	return len(s.connections)+s.starts.getCount() >= s.config.Limits.MaxConnections
 }
 
 func (s *Server) startConnection(conn *net.TCPConn) error {
@@ -119,7 +147,7 @@ func (s *Server) startConnection(conn *net.TCPConn) error {
 	defer s.mutex.Unlock()
 	switch {
 	case s.ctx.Err() != nil:
-	case len(s.connections) >= s.config.Limits.MaxConnections:
+	case s.isAtConnectionLimit():
 		return s.refuseConnection(conn, func() {
 			s.metrics.countClose(closeConnectionLimit)
 			s.logLimited("refused a Kafka connection at the connection limit, which follows --memory-limit and the limit on open files", "limit", s.config.Limits.MaxConnections)

@@ -1,94 +1,148 @@
 package kafka
 
 import (
+	"bytes"
+	"context"
 	"math"
+	"net"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sys/unix"
+
+	adminapi "pacelog/internal/api"
+	"pacelog/internal/loop"
 )
 
 const (
-	// maxInputDelay is the wait of the established connections from which new ones wait. A commit adds as much again, and
-	// the sum is below the usual request timeouts.
-	maxInputDelay = 400 * time.Millisecond
+	// maxInputDelay is the wait of the established connections from which new ones wait.
+	maxInputDelay = 250 * time.Millisecond
 	// Each startInterval starts one waiting connection while the loop is that late, and otherwise one more than the
 	// previous did.
 	startInterval = 20 * time.Millisecond
-	// maxStartDelay bounds the wait of a connection. It is well below loginTimeout.
+	// maxStartDelay bounds the wait of a connection.
 	maxStartDelay = 5 * time.Second
+	// peekBytes hold a PROXY header and a health probe, or the header of a request.
+	peekBytes = 512
 )
 
-// startQueue delays new connections while the node cannot answer its established ones in time. A client whose request
+// startQueue delays accepted connections while the node cannot answer its established ones in time. A client whose request
 // times out sends it again on a new connection. If all of those were served, every answer would be too late, and the node
 // would do nothing but read retries. The newest starts first, because its client is the least likely to have given up.
-// See journal/retry-storms.md.
+// A health probe waits for one startInterval. See journal/retry-storms.md.
 type startQueue struct {
-	getInputDelay func() time.Duration
-	stopped       <-chan struct{}
+	ctx             context.Context
+	getInputDelay   func() time.Duration
+	startConnection func(*net.TCPConn)
+	dropConnection  func(*net.TCPConn)
+	goroutines      *sync.WaitGroup
 
-	mutex   sync.Mutex
-	waiters []startWaiter // oldest first; releaseWaiters runs while there is one
+	mutex sync.Mutex
+	// count includes the connections that only releaseWaiters knows. That goroutine runs while it is not 0.
+	count    int
+	arrivals []startWaiter
 }
 
 type startWaiter struct {
-	deadline time.Time
-	released chan struct{}
+	conn       *net.TCPConn
+	acceptTime time.Time
 }
 
-// addWaiter returns a channel that is closed when the connection may start, or nil if it may now.
-func (q *startQueue) addWaiter() <-chan struct{} {
+func (q *startQueue) getCount() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.waiters) == 0 {
-		if q.getInputDelay() < maxInputDelay {
-			return nil
+	return q.count
+}
+
+// tryAdd reports false if conn may start now.
+func (q *startQueue) tryAdd(conn *net.TCPConn) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.count == 0 {
+		if q.getInputDelay() < maxInputDelay || q.ctx.Err() != nil {
+			return false
 		}
-		go q.releaseWaiters()
+		q.goroutines.Go(q.releaseWaiters)
 	}
-	released := make(chan struct{})
-	q.waiters = append(q.waiters, startWaiter{time.Now().Add(maxStartDelay), released})
-	return released
+	q.count++
+	q.arrivals = append(q.arrivals, startWaiter{conn, time.Now()})
+	return true
+}
+
+// exchangeWaiters takes the number of connections that the caller still holds, and returns the new ones.
+func (q *startQueue) exchangeWaiters(heldCount int) (arrivals []startWaiter) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	arrivals, q.arrivals = q.arrivals, nil
+	q.count = heldCount + len(arrivals)
+	return arrivals
 }
 
 func (q *startQueue) releaseWaiters() {
-	for count, hasMore := 0, true; hasMore; {
-		select {
-		case <-q.stopped:
-			q.releaseNewest(math.MaxInt)
+	var waiters, unknown []startWaiter // oldest first; unknown ones may be health probes
+	for startCount := 0; ; {
+		if unknown = append(unknown, q.exchangeWaiters(len(waiters)+len(unknown))...); len(waiters)+len(unknown) == 0 {
 			return
-		case <-time.After(startInterval):
 		}
-		if count++; q.getInputDelay() >= maxInputDelay {
-			count = 1
+		time.Sleep(startInterval)
+		if startCount++; q.getInputDelay() >= maxInputDelay {
+			startCount = 1
 		}
-		hasMore = q.releaseNewest(count)
+		isStopped := q.ctx.Err() != nil
+		unknown = slices.DeleteFunc(unknown, func(waiter startWaiter) bool {
+			switch input, _ := peekInput(waiter.conn); {
+			case bytes.HasSuffix(input, []byte(adminapi.HealthProbe)):
+				q.startConnection(waiter.conn)
+			case isStopped || len(input) > 0 || time.Since(waiter.acceptTime) > probeTimeout:
+				waiters = append(waiters, waiter)
+			default:
+				return false
+			}
+			return true
+		})
+		for remainingCount := startCount; len(waiters) > 0 && (remainingCount > 0 || isStopped); waiters = waiters[:len(waiters)-1] {
+			if q.releaseWaiter(waiters[len(waiters)-1]) {
+				remainingCount--
+			}
+		}
+		for ; len(waiters) > 0 && time.Since(waiters[0].acceptTime) >= maxStartDelay; waiters = waiters[1:] {
+			q.releaseWaiter(waiters[0])
+		}
 	}
 }
 
-// releaseNewest starts up to count waiters and the overdue ones, and reports whether any are left.
-func (q *startQueue) releaseNewest(count int) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	end, start, now := max(0, len(q.waiters)-count), 0, time.Now()
-	for start < end && !now.Before(q.waiters[start].deadline) {
-		start++
+// releaseWaiter starts a connection, unless its client has given up.
+func (q *startQueue) releaseWaiter(waiter startWaiter) (isStarted bool) {
+	input, isClosed := peekInput(waiter.conn)
+	if isClosed && (isHandshakeAbandoned(waiter.conn) || hasTimedOutProduce(input, time.Since(waiter.acceptTime))) {
+		q.dropConnection(waiter.conn)
+		return false
 	}
-	for _, waiter := range slices.Concat(q.waiters[end:], q.waiters[:start]) {
-		close(waiter.released)
-	}
-	if q.waiters = q.waiters[start:end]; start == end {
-		q.waiters = nil
-	}
-	return start < end
+	q.startConnection(waiter.conn)
+	return true
 }
 
-// waitForStart follows the preamble, so that it delays no health probe.
-func (c *connection) waitForStart() {
-	if released := c.server.starts.addWaiter(); released != nil {
-		startTime := time.Now()
-		c.socket.LeaveLoop()
-		c.socket.retainInput()
-		<-released
-		c.startDelay = time.Since(startTime)
+// hasTimedOutProduce reports that input starts with a Produce request that expects an answer within delay.
+func hasTimedOutProduce(input []byte, delay time.Duration) bool {
+	const sizeBytes = 4
+	if len(input) < sizeBytes+minHeaderBytes || getKey(input[sizeBytes:]) != kmsg.Produce {
+		return false
 	}
+	d := skipToAcks(input[sizeBytes:])
+	acks, timeout := d.Int16(), clampTimeout(d.Int32(), minAppendTimeout, math.MaxInt64)
+	return d.Ok() && acks != 0 && delay >= timeout
+}
+
+// peekInput returns the start of what conn has received, and whether its client has closed it.
+func peekInput(conn *net.TCPConn) (input []byte, isClosed bool) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { // a closed socket has no input
+			buffer := make([]byte, peekBytes)
+			byteCount, _, _ := unix.Recvfrom(int(descriptor), buffer, unix.MSG_PEEK|unix.MSG_DONTWAIT)
+			input, isClosed = buffer[:max(byteCount, 0)], loop.IsClosedByPeer(descriptor)
+		})
+	}
+	return input, isClosed
 }

@@ -1,0 +1,100 @@
+package kafka
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	adminapi "pacelog/internal/api"
+)
+
+// startQueueFixture is a startQueue whose loop is late until inputDelay is cleared.
+type startQueueFixture struct {
+	startQueue
+	t                *testing.T
+	listener         *net.TCPListener
+	inputDelay       atomic.Int64
+	started, dropped chan *net.TCPConn
+}
+
+func newStartQueueFixture(t *testing.T) *startQueueFixture {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	f := &startQueueFixture{t: t, listener: listener, started: make(chan *net.TCPConn, 100), dropped: make(chan *net.TCPConn, 100)}
+	f.startQueue = startQueue{
+		ctx: t.Context(), getInputDelay: func() time.Duration { return time.Duration(f.inputDelay.Load()) }, goroutines: &sync.WaitGroup{},
+		startConnection: func(conn *net.TCPConn) { f.started <- conn }, dropConnection: func(conn *net.TCPConn) { f.dropped <- conn },
+	}
+	f.inputDelay.Store(int64(maxInputDelay))
+	t.Cleanup(func() {
+		f.goroutines.Wait()
+		listener.Close()
+	})
+	return f
+}
+
+// acceptClient returns both ends of a connection that has received input.
+func (f *startQueueFixture) acceptClient(input []byte) (accepted *net.TCPConn, client net.Conn) {
+	client, err := net.Dial("tcp", f.listener.Addr().String())
+	require.NoError(f.t, err)
+	accepted, err = f.listener.AcceptTCP()
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _, _ = client.Close(), accepted.Close() })
+	_, err = client.Write(input)
+	require.NoError(f.t, err)
+	return accepted, client
+}
+
+func encodeEmptyProduce(acks int16, timeout time.Duration) []byte {
+	request := &kmsg.ProduceRequest{Version: 9, Acks: acks, TimeoutMillis: int32(timeout.Milliseconds())}
+	return kmsg.NewRequestFormatter().AppendRequest(nil, request, 1)
+}
+
+func TestLateLoopStartsHealthProbesFirstAndThenTheNewestConnections(t *testing.T) {
+	t.Parallel()
+	f := newStartQueueFixture(t)
+	probe, _ := f.acceptClient([]byte(adminapi.HealthProbe))
+	older, _ := f.acceptClient(encodeEmptyProduce(-1, time.Second))
+	newer, _ := f.acceptClient(encodeEmptyProduce(-1, time.Second))
+	f.count, f.arrivals = 3, []startWaiter{{probe, time.Now()}, {older, time.Now()}, {newer, time.Now()}}
+	f.releaseWaiters()
+	for _, expected := range []*net.TCPConn{probe, newer, older} {
+		require.Same(t, expected, <-f.started)
+	}
+
+	require.True(t, f.tryAdd(older))
+	require.Same(t, older, <-f.started)
+	f.goroutines.Wait()
+	f.inputDelay.Store(0)
+	require.False(t, f.tryAdd(newer))
+}
+
+func TestDelayedConnectionIsDroppedOnlyAfterItsClientHasGivenUp(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		acks                int16
+		timeout             time.Duration
+		isClosed, isStarted bool
+	}{
+		"timed out and closed":      {-1, time.Second, true, false},
+		"timed out, but still open": {-1, time.Second, false, true},
+		"half-closed":               {-1, time.Hour, true, true},
+		"without acknowledgements":  {0, time.Second, true, true},
+	} {
+		f := newStartQueueFixture(t)
+		accepted, client := f.acceptClient(encodeEmptyProduce(test.acks, test.timeout))
+		if test.isClosed {
+			client.Close()
+		}
+		require.Eventually(t, func() bool {
+			input, isClosed := peekInput(accepted)
+			return len(input) > 0 && isClosed == test.isClosed
+		}, time.Minute, time.Millisecond)
+		require.Equal(t, test.isStarted, f.releaseWaiter(startWaiter{accepted, time.Now().Add(-maxStartDelay)}), name)
+	}
+}
