@@ -217,3 +217,4 @@ the two fixtures below that gained a miss share, had no second reader.
 | `TestLongBacklogWaitsInTheClientsAndDrainsInOrder` | Its p99.9 had to be below 1.2 times its own drain, which failed a drain of 7.5 instead of 9.8 s although the p99.9 fell too. The limits are now 11.5 and 17 s, and its disk reports the time of a write | The old ones came to 11.7 and 17.6 s. Without the order by age it still fails, at 12.3 and 18.2 s |
 | `TestLittleWorkWakesNoThread` | The least parallel work gets two threads instead of four | It follows [the new threshold](cycle-length.md) |
 | `TestRetainedPayloadsSurviveErrorsAndCrashes` | Appends, errors and crashes also fall between the steps that add files | Stricter |
+| `TestRestartedMajorityDoesNotWaitForALostLongerLog` | It blocks the bulk lane too, over which the [planned leader](elections.md#a-planned-leader-after-a-restart) would fetch the longer log and so lose its vote floor | The same assertions; a second model checked it |

@@ -39,6 +39,26 @@ unable to win. Vote requests wait for the candidate's disk. Sending them at once
 candidate that crashes, loses unsynced entries and campaigns in the same term again could count a vote that was
 granted for its longer log.
 
+## A planned leader after a restart
+
+Twelve servers lost power one after another within 9 s. After their restart they led 0 to 359 groups each, and kept them for a minute. Ranks had no effect:
+a starting replica takes the longest log as its vote floor, so the voter that stopped last wins.
+
+| Option | Verdict |
+|---|---|
+| The winner hands over at once | Two leader changes within a minute |
+| Longer rank intervals | A shorter log still cannot win |
+| All voters derive one planned leader, which fetches the longest log first | Chosen. The fetch existed for isolated holders, and no message changed |
+
+The planned leader is the first initial voter, or one chosen by the group's ID after a membership change, among any preferred nodes. It skips the 300 ms by which all
+restarted nodes postpone their campaigns, which pays for the fetch. The others wait for up to 1 s, but only if it has answered their poll and lacks at most 4,096 entries.
+
+In virtual time, with six servers that lose power 1 s apart, the 48 groups went from 0, 6, 11, 10, 11 and 10 per server to 8 each. The last leader took 460 ms either way.
+The costs are a leader that may have a gap until it has backfilled those entries, and about 0.7 s more for a group whose planned leader has an older gap or fails meanwhile.
+
+The loss of a rack needed no change: the four survivors led 12, 14, 11 and 11 groups. On the 12 servers they led 59 to 319. The lowest had given its groups away for overload just before, and
+then won few elections, as did one other node. The low priority of an overloaded node would explain that.
+
 ## A pre-vote that arrives early
 
 In the comparison's rack cell, the p99 of the second of the kill was either about 50 ms or 160 to 180 ms. **Wrong guess:** the confirmation of the

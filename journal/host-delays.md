@@ -33,7 +33,7 @@ The second change has only a unit test, because in the model a single slow node 
 | Option | Reason |
 |---|---|
 | The WAL's rate times the share of led groups, as the floor | It fails for a few hot groups, and was a third as high for the slow server |
-| An allowance above four times the target | A loop that its own appends saturate lengthens its batches with the window, so the bound is what quiet producers get |
+| An allowance above four times the target | A loop that its own appends saturate lengthens its batches with the window, so the bound is what quiet producers get. It now grows [while input waits in the sockets](retry-storms.md) |
 
 ## The flush
 
