@@ -34,4 +34,7 @@ These runs precede the confirmation.
 | Without watches | 84–87, 80–83 | 13.6, 12.7 | 33.2, 30.7 |
 | With | 20–22, 16 | 1.3, 1.0 | 4.0, 3.5 |
 
+With the confirmation, four runs on a heavily loaded machine without reserved cores took 19 to 27% per node. In two of them one node took 62 and 92%, which is unexplained: in the other two, which logged
+failed confirmations, there was none. Repeat this on idle cores.
+
 **Missed.** All partitions are read every 5 s, for their log starts. A consumer that names its rack has no watches, because each partition may be sent to a follower.
