@@ -187,13 +187,13 @@ func (d *directory) readBlocks(id runID, index, count int64) ([]byte, error) {
 	return blocks, errors.Join(err, file.Close())
 }
 
-// readOtherPage shows that the disk works. If all older files of the directory are unreadable, only a segment that
-// backfill has written since can.
+// readOtherPage shows that the disk of run id works. If all older files of the directory are unreadable, only a segment that
+// backfill has since written to that disk can.
 func (d *directory) readOtherPage(id runID) error {
 	if vfs.ReadNearbyPage(d.fs, d.getPath(id)) == nil {
 		return nil
 	}
-	return segment.ReadNewestSegmentPage(d.fs, d.path)
+	return segment.ReadNewestSegmentPage(vfs.LocateBeside(d.fs, d.path, d.getPath(id)))
 }
 
 func (d *directory) readHeader(id runID) (header, error) {

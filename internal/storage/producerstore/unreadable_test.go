@@ -1,15 +1,20 @@
 package producerstore
 
 import (
+	"bytes"
+	"errors"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/vfs/memfs"
+	"pacelog/internal/storage/vfs/spanfs"
 )
 
 // newReplicasWithOneRun returns two replicas that are each other's source.
@@ -81,4 +86,29 @@ func TestReadErrorsOfTheWholeDiskOpenNoGap(t *testing.T) {
 	r.scheduler.RunFor(time.Minute)
 	require.Positive(t, r.errorCount)
 	require.Zero(t, r.damageCount)
+}
+
+func TestOnlyASegmentOnTheDiskOfARunProvesABadSector(t *testing.T) {
+	roots := []spanfs.Root{{Path: "/a", LabelName: "label"}, {Path: "/b", LabelName: "label"}}
+	for segmentDisk, segmentRoot := range roots {
+		disks := memfs.New(1)
+		for _, path := range []string{"/a", "/a/store", "/b", "/b/store"} {
+			require.NoError(t, disks.MakeDirectory(path))
+		}
+		d := &directory{fs: spanfs.New(disks, roots, segment.IsDataFileName), path: "/a/store"}
+		segmentPath := segmentRoot.Path + "/store/9.seg"
+		for _, path := range []string{"/a/label", "/b/label", "/a/store/0", "/a/store/1", d.getPath(runID{}), segmentPath} {
+			require.NoError(t, vfs.WriteSmallFile(disks, path, bytes.Repeat([]byte{1}, blockBytes)))
+		}
+		disks.SetFaultHook(func(operation memfs.Operation, path string) error {
+			if operation == memfs.Read && strings.HasPrefix(path, "/a/") && path != segmentPath {
+				return syscall.EIO
+			}
+			return nil
+		})
+		_, err := d.readBlocks(runID{}, 0, 1)
+		require.ErrorIs(t, err, syscall.EIO)
+		_, isBadSector := errors.AsType[*unreadableError](err)
+		require.Equal(t, segmentDisk == spanfs.Primary, isBadSector, "segment in %s", segmentRoot.Path)
+	}
 }
