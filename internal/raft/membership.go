@@ -104,6 +104,9 @@ const (
 
 const abandonedCountTag = 1
 
+// minMemberBytes is the size of the shortest encoding of a Member.
+const minMemberBytes = 5
+
 // Encode appends the membership to w.
 func (m *Membership) Encode(w *wire.Writer) {
 	w.PutUint(m.Index)
@@ -138,7 +141,10 @@ func decodeMember(r *wire.Reader) (member Member, hasFields bool) {
 // DecodeMembership reads what Encode wrote.
 func DecodeMembership(r *wire.Reader) *Membership {
 	m := &Membership{Index: r.GetUint(), NextID: ReplicaID(r.GetUint())}
-	for count := r.GetCount(); count > 0 && r.Err == nil; count-- {
+	count := r.GetCount()
+	// Every node keeps the membership of every group, so Members has no spare capacity.
+	m.Members = slices.Grow(m.Members, min(count, len(r.Buffer)/minMemberBytes))
+	for ; count > 0 && r.Err == nil; count-- {
 		member, hasFields := decodeMember(r)
 		if m.Members = append(m.Members, member); hasFields {
 			m.decodeFields(r)

@@ -41,7 +41,7 @@ func (t *Table) setRoute(id ids.Group, entry *Route) {
 	t.toggleRoute(id, entry)
 	t.entries[id] = entry
 	t.topology.update(func() {
-		t.topology.views[id] = entry.View
+		t.topology.views[id] = &entry.View
 		t.topology.changes.addGroup(id)
 	})
 }

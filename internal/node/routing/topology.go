@@ -14,7 +14,7 @@ import (
 // topology is the loop's knowledge of leaders and live nodes, as other goroutines read it.
 type topology struct {
 	mutex      sync.RWMutex
-	views      map[ids.Group]controller.GroupView
+	views      map[ids.Group]*controller.GroupView // each points into an immutable Route
 	alive      map[ids.Node]bool
 	silent     map[ids.Node]bool
 	version    uint64
@@ -26,7 +26,7 @@ type topology struct {
 }
 
 func (t *topology) initialize() {
-	t.views, t.alive, t.changed = map[ids.Group]controller.GroupView{}, map[ids.Node]bool{}, make(chan struct{})
+	t.views, t.alive, t.changed = map[ids.Group]*controller.GroupView{}, map[ids.Node]bool{}, make(chan struct{})
 	t.silent = map[ids.Node]bool{}
 }
 
@@ -58,8 +58,12 @@ func (t *topology) publish() {
 func (t *Table) GetGroupView(group ids.Group) controller.GroupView {
 	t.topology.mutex.RLock()
 	defer t.topology.mutex.RUnlock()
-	view, isKnown := t.topology.views[group]
-	if !isKnown || (view.Leader != t.Config.ID && !t.topology.alive[view.Leader]) {
+	known := t.topology.views[group]
+	if known == nil {
+		return controller.GroupView{Leader: ids.NoNode}
+	}
+	view := *known
+	if view.Leader != t.Config.ID && !t.topology.alive[view.Leader] {
 		view.Leader = ids.NoNode
 	}
 	return view
