@@ -46,10 +46,13 @@ func (t *topology) recordLostBrokers(previous *topology) {
 	if t.failureTime = previous.failureTime; len(t.brokers) < len(previous.brokers) {
 		t.failureTime = time.Now()
 	}
-	t.lostBrokers = slices.DeleteFunc(slices.Concat(previous.brokers, previous.getLostBrokers()), func(b broker) bool {
-		_, isListed := t.findBroker(b.id)
-		return isListed
-	})
+	for _, candidates := range [][]broker{previous.brokers, previous.getLostBrokers()} {
+		for _, b := range candidates {
+			if _, isListed := t.findBroker(b.id); !isListed {
+				t.lostBrokers = append(t.lostBrokers, b)
+			}
+		}
+	}
 }
 
 func (t *topology) getLostBrokers() []broker {

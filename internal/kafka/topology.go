@@ -41,7 +41,8 @@ func (c *connection) getEndpoint(b broker) endpoint {
 type topology struct {
 	version    uint64
 	catalog    *controller.Catalog
-	brokers    []broker // sorted by ID
+	registered []broker // the nodes of catalog that are not decommissioned, sorted by ID
+	brokers    []broker // those of registered that are alive
 	topicsByID map[[16]byte]*controller.Topic
 	// failureTime is when the server last saw the list of brokers shrink.
 	failureTime time.Time
@@ -70,8 +71,9 @@ func (s *Server) getTopology() *topology {
 		if previous.version == version {
 			return previous
 		}
-		t.topicsByID = previous.topicsByID
+		t.topicsByID, t.registered = previous.topicsByID, previous.registered
 	} else {
+		t.registered = listRegisteredBrokers(t.catalog)
 		t.topicsByID = make(map[[16]byte]*controller.Topic, len(t.catalog.Topics))
 		for _, topic := range t.catalog.Topics {
 			if !topic.IsHidden() {
@@ -79,10 +81,10 @@ func (s *Server) getTopology() *topology {
 			}
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(t.catalog.Nodes)) {
-		if n := t.catalog.Nodes[id]; n.State != controller.NodeDecommissioned && s.node.IsNodeAlive(id) {
-			t.brokers = append(t.brokers, newBroker(n))
-		}
+	// Each change of any group's leader leads here, so nothing is copied while all nodes are alive.
+	isDown := func(b broker) bool { return !s.node.IsNodeAlive(b.id) }
+	if t.brokers = t.registered; slices.ContainsFunc(t.registered, isDown) {
+		t.brokers = slices.DeleteFunc(slices.Clone(t.registered), isDown)
 	}
 	if previous != nil {
 		t.recordLostBrokers(previous)
@@ -94,6 +96,15 @@ func (s *Server) getTopology() *topology {
 	}
 	s.topology.current.Store(t)
 	return t
+}
+
+func listRegisteredBrokers(catalog *controller.Catalog) (brokers []broker) {
+	for _, id := range slices.Sorted(maps.Keys(catalog.Nodes)) {
+		if n := catalog.Nodes[id]; n.State != controller.NodeDecommissioned {
+			brokers = append(brokers, newBroker(n))
+		}
+	}
+	return brokers
 }
 
 // parseEndpoint takes an address that was validated when its node started.
