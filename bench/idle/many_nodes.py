@@ -137,7 +137,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=2000, help="appends per second")
     parser.add_argument("--phase-seconds", type=int, default=10, help="of each phase that waits for no condition")
     parser.add_argument("--threads", type=int, default=2, help="GOMAXPROCS of each node")
-    parser.add_argument("--memory-limit", default="4GiB", help="of each node")
+    parser.add_argument("--memory-limit", default="512MiB", help="of each node")
     parser.add_argument("--max-rss-gib", type=int, default=90, help="of all nodes; the run fails above it")
     parser.add_argument("--timeout", type=int, default=600, help="of the whole run, in seconds")
     parser.add_argument("--network", default="127.0.64", help="the first three bytes of the nodes' loopback addresses")
