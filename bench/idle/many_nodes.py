@@ -57,6 +57,10 @@ class LargeCluster(Cluster):
                 sys.exit(f"the nodes' RSS of {rss_gib:.0f} GiB exceeds --max-rss-gib")
             time.sleep(0.5)
 
+    def wait_for_phase_end(self) -> None:
+        end = time.time() + self.options.phase_seconds
+        self.wait_until(lambda: time.time() >= end)
+
     @contextlib.contextmanager
     def measure_phase(self, name: str) -> Iterator[None]:
         """Print the duration, the CPU time of all nodes and their final RSS, also for a phase that fails."""
@@ -85,18 +89,18 @@ def restart_rack_under_load(cluster: LargeCluster, options: argparse.Namespace) 
             "--producers", "8", "--clients", "8", "--duration", "1h"], stdout=subprocess.PIPE, stderr=log)
     try:
         with cluster.measure_phase("load"):
-            time.sleep(options.phase_seconds)
+            cluster.wait_for_phase_end()
         with cluster.measure_phase("failover"):
             cluster.stop_nodes(rack)
             cluster.wait_until(lambda: set(cluster.list_leaders(1)) <= set(cluster.processes))
         with cluster.measure_phase("outage"):
-            time.sleep(options.phase_seconds)
+            cluster.wait_for_phase_end()
         with cluster.measure_phase("return"):
             for node in rack:
                 cluster.start_node(node)
             cluster.wait_until(lambda: cluster.are_ready(rack) and cluster.is_healthy())
         with cluster.measure_phase("after return"):
-            time.sleep(options.phase_seconds)
+            cluster.wait_for_phase_end()
         bench.send_signal(signal.SIGINT)  # ends the load and starts the verification
         output = bench.communicate()[0]
     finally:
@@ -121,9 +125,9 @@ def measure_cluster(cluster: LargeCluster, options: argparse.Namespace) -> bool:
         create_topic(cluster, "events", options.loaded_groups)
         create_topic(cluster, "idle", options.groups - options.loaded_groups)
     with cluster.measure_phase("after creation"):
-        time.sleep(options.phase_seconds)
+        cluster.wait_for_phase_end()
     with cluster.measure_phase("idle"):
-        time.sleep(options.phase_seconds)
+        cluster.wait_for_phase_end()
     return restart_rack_under_load(cluster, options)
 
 
