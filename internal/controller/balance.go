@@ -17,7 +17,7 @@ func (l *layout) balanceLoad(policy balancePolicy) {
 	servers := slices.DeleteFunc(slices.Clone(l.ring), func(s *server) bool { return !s.isEligible || !s.isAlive })
 	for _, s := range servers {
 		for _, group := range s.groups {
-			l.raiseMaxMoveDistance(s, group)
+			l.extendMoveRange(s, group)
 		}
 	}
 	for hasMoved := true; hasMoved; {
@@ -39,7 +39,7 @@ func (l *layout) balanceLoad(policy balancePolicy) {
 
 // moveReplica moves the replica of source that suits target best, if there is one.
 func (l *layout) moveReplica(source, target *server, policy balancePolicy) bool {
-	if l.getDistance(source, target) > source.maxMoveDistance || !l.isNear(source, target) || !policy.isWorthMoving(source, target) {
+	if !l.isInMoveRange(source, target) || !l.isNear(source, target) || !policy.isWorthMoving(source, target) {
 		return false
 	}
 	var best *placedGroup
@@ -63,19 +63,9 @@ func (l *layout) moveReplica(source, target *server, policy balancePolicy) bool 
 	}
 	best.replaceServer(source, target)
 	for _, s := range best.servers {
-		l.raiseMaxMoveDistance(s, best)
+		l.extendMoveRange(s, best)
 	}
 	return true
-}
-
-// raiseMaxMoveDistance accounts for the replica of group on source. canMove allows no target with a larger excess distance
-// than that of source, so both are within peerDistance and that excess of any other member.
-func (l *layout) raiseMaxMoveDistance(source *server, group *placedGroup) {
-	distance := len(l.ring)
-	if len(group.servers) > 1 {
-		distance = 2 * (peerDistance + l.getExcessDistance(source, group.servers, nil))
-	}
-	source.maxMoveDistance = max(source.maxMoveDistance, distance)
 }
 
 // isNear reports whether a group within peerDistance can span both servers. A small rack's servers are further apart,

@@ -32,8 +32,7 @@ type server struct {
 	topicLoads     map[string]int // len(groups) by topic
 	incomingBytes  int64          // getMoveBytes of the moves to this node that have not finished
 	offloadedCount int            // offloads from this node, less those to it
-	// maxMoveDistance bounds the distance to any server to which canMove allows one of groups. Only balanceLoad maintains it.
-	maxMoveDistance int
+	moveRange      moveRange      // only balanceLoad maintains it
 }
 
 // getReplicaCount returns the load that balancing by count sees.
