@@ -346,3 +346,18 @@ violations of the one-minute rule. The cause of those elections is not known.
 A second reader accepted the two changes of checks, 1e257b4 and d830708.
 
 After the last fix (795db22), nine runs were repeated and passed: both of `recreate`, and `downgrade`, `overload`, `twins`, `add-groups`, `retention`, `wipe` and `forgotten`.
+
+## Shared buffers and assembly, 02117be0 to a3ea7ea9
+
+A further checker, which is not in the repository, sent pipelined batches of up to 1 MB: real JSON and protobuf, random bytes, LZ4, transactions with offsets, and HTTP values with escapes and invalid UTF-8.
+A third of the starts had `GODEBUG=cpu.avx2=off`. It compared every record that it read with what was sent, and at the end every replica with the acknowledgements. A control that compacted its topic failed as it must.
+
+| Test | Result |
+|---|---|
+| 11 runs with kills, pauses, wipes, power loss during catch-ups, full disks, and upgrades from 3c06bf10 (with rollbacks) and ea1ff983. One had no faults, and one the race detector | 8.7 million acknowledgements, no violation |
+| One more, with about 7 MB/s offered to disks of 18 MiB/s | Ended unchecked: a wiped node was not ready within the checker's 120 s. It was still receiving 2 to 5 MiB/s |
+| 170,132 generated and real inputs of the columnar codec, between inaccessible pages | The assembly and the Go code gave the same bytes, and no access faulted |
+| Java 4.4 producers across a topic's recreation, undeletion and both kinds of restore, with and without transactions and kills | 16 of 16 without a loss, duplicate or reordering |
+| `rolling-restart`, `downgrade`, `deferred-mixed`, `deferred-power`, `long-catch-up`, `catch-up` | Five passed. In `deferred-power`, a node reported overload for 90 s while the host's load average rose to 180; no check of records failed |
+
+No metric shows the WAL bypass, so it is not known how many of the crashes met it.
