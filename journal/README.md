@@ -63,6 +63,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [io-scheduler](io-scheduler.md): Background I/O shares a rate that is learned from WAL writes.
 - [device-time](device-time.md): One scheduler of device time replaces that rate search.
 - [catch-up-bytes](catch-up-bytes.md): A bypass without writes, when to defer, split gaps, and the cost of retention.
+- [catch-up-attribution](catch-up-attribution.md): A backfill yields only to the delay that it adds, and its sources share what they see.
 - [wal-bypass](wal-bypass.md): A returning node writes live records once.
 - [admission](admission.md): Three earlier designs of admission control.
 - [fair-queueing](fair-queueing.md): One window and a fair queue replace them.

@@ -48,8 +48,31 @@ The last figure is of a variant that ignored the source's speed. It gave half of
 On the 12 servers, the first nine rows brought 473 MB per server in step in 9 s at 300,000 appends/s. Random bytes, 3.4 GB per server, took 24 to 27 s at 135 MB/s each. The sources' links
 then carried 240 to 310 MB/s, and had measured 300 to 590 when idle. Whether they were the limit is not known, so a source's report now has its window, its unsent bytes and its pending reads.
 
+## Real processes
+
+A 32-vCPU AMD EPYC virtual machine, ea1ff983 and d5d46629 in turn, two clusters at once on ext4 over modelled disks. **The host was noisy:** its processors waited 22 to 100 s per run, and most
+runs missed 50 ms before any node returned. Cells are seconds until in step / worst p99 in ms from the restart on.
+
+| Workload | ea1ff983 | d5d46629 |
+|---|---|---|
+| Six compacting nodes, one down for 36 s | 34.9/unknown; 25.5/70; 22.7/47 | 23.9/48; 33.9/151; 22.2/43 |
+| Four tailing consumers and a replay | 12.2/unknown; 12.5/64; 9.0/60 | 8.1/52; 13.9/100; 7.1/49 |
+
+The first row shows no gain in time, at over twice its roofline of 10 s. [The survey](generated-scenarios.md#fresh-seeds-on-a-noisy-host) is far from its goal.
+
+`catch-up/large-backlog` on emulated disks of 500 MB/s, one run each, two at once on 12 cores:
+
+| Backlog | In step, s | Time / roofline | p99, ms | Receiver's peak memory, MiB |
+|---|---|---|---|---|
+| 3.9 GB | 8.9 | 1.06 | 17 | 729 |
+| 3.9 GB, empty disk | 9.5 | 1.14 | 32 | 625 |
+| 15 GB | 32.8 | 0.99 | 38 | 846 |
+| 15 GB of distinct keys in skewed groups that retain 32 MB, alone on 10 cores | 40.8 | 1.27 | 18 | 901 |
+
 ## What failed
 
+- **Further streams for a source that has fewer than two.** Streams gather at the slowest sources, but `compacting-rack` took 23.7 and 19.9 s against 22.7 and 22.3. Also ranking requests
+  by their source's total gave 21.0 and 20.4 s, but broke the order in which gaps finish.
 - **Postponing a source's flush** ([patch](patches/postponed-flush.patch)). It kept up to 12 s of live records in memory and in the WAL, without the later cost of references. `compacting-rack` went from 21.2/44
   to 17.8/**60**: compaction took half of the freed time, and the postponed syncs came due together. Seed 2013 went from 33 to 67 s, because it also delayed the deferral.
 - **Starting a job when the WAL's sync should be in service,** to close the gap after each write: 18.6 against 20.8 s in one pair, and 29.7 against 26.0 in another.

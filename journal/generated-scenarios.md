@@ -61,4 +61,19 @@ On the other 16 seeds, 5 and 10 met the goal.
 | 2021 | 1.64 | 49 | 21 |
 | 2022 | 1.84 | 25 | 12 |
 
-The excluded seed, 2011, has a p99 of 8 s without a fault on both builds. That has not been examined.
+The excluded seed, 2011, has a p99 of 8 s without a fault on both builds. Its busiest producer sends about 1,900 batches a second, and the load generator keeps five in flight
+and merges none that has several records. By calculation it therefore needs a latency below 3 ms, and seed 2006 one below 11 ms. The generator should avoid such loads.
+
+## Fresh seeds on a noisy host
+
+Seeds 3001 to 3024 at d5d46629, one run each, four at once on 8 cores each. The host's processors waited 29 to 100 s per eight seeds. **Only 6 of 21 met the goal,** and 3 were excluded.
+All finished, and 14 within 1.5 times the roofline. The earlier build did not run on these seeds, so the fall from 16 of 23 is not attributed to the seeds, the host or the code.
+Seed 3003 alone ran on both, side by side on another machine: 3.21 times at 153.6 ms on ea1ff983, and 3.00 times at 58.9 ms after it.
+
+| Missed by | Seed: time / roofline, p99 in ms |
+|---|---|
+| Time | 3003: 2.69, 49. 3013: 1.97, 46. 3016: 2.81, 46. 3022: 1.67, 47 |
+| Both | 3002: 3.07, 58. 3006: 2.05, 76. 3012: 1.87, 79 |
+| Latency | 3001: 1.41, 95. 3004: 1.50, 51. 3007: 1.40, 55. 3009: 1.33, 65. 3015: 0.44, 53. 3020: 1.24, 94. 3023: 1.26, 194. 3024: 1.41, 2949 |
+
+The three slowest, 3002, 3003 and 3016, have three nodes, compaction, and live records at 23 to 29% of a disk. The roofline charges their two sources neither for the flush nor for compaction.
