@@ -218,3 +218,5 @@ the two fixtures below that gained a miss share, had no second reader.
 | `TestLittleWorkWakesNoThread` | The least parallel work gets two threads instead of four | It follows [the new threshold](cycle-length.md) |
 | `TestRetainedPayloadsSurviveErrorsAndCrashes` | Appends, errors and crashes also fall between the steps that add files | Stricter |
 | `TestRestartedMajorityDoesNotWaitForALostLongerLog` | It blocks the bulk lane too, over which the [planned leader](elections.md#a-planned-leader-after-a-restart) would fetch the longer log and so lose its vote floor | The same assertions; a second model checked it |
+| `TestLongPollOfASessionEndsForAnUnreadPartition` | It first reads a record of every partition. Under load, the client's first fetch had a fifth of the partitions, and waited for those | The same rounds and timeout |
+| The jitter, priority and replay tests of `internal/catchup` | They follow new signatures | The same assertions |

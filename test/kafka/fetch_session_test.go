@@ -46,6 +46,15 @@ func TestLongPollOfASessionEndsForAnUnreadPartition(t *testing.T) {
 	producer, consumer := newPlainClient(cluster, "wide"), cluster.NewKafkaClient(kgo.ConsumeTopics("wide"), kgo.FetchMaxWait(maxWait))
 	ctx, cancel := context.WithTimeout(t.Context(), maxWait-time.Second)
 	defer cancel()
+	// The client's first fetch may have only some partitions, and would wait for those alone.
+	for partition := range int32(partitionCount) {
+		require.NoError(t, producer.ProduceSync(ctx, &kgo.Record{Partition: partition}).FirstErr())
+	}
+	for recordCount := 0; recordCount < partitionCount; {
+		fetches := consumer.PollFetches(ctx)
+		require.NoError(t, fetches.Err())
+		recordCount += fetches.NumRecords()
+	}
 	for round := range 3 * partitionCount {
 		value := strconv.Itoa(round)
 		require.NoError(t, producer.ProduceSync(ctx, &kgo.Record{Partition: int32(round * 7 % partitionCount), Value: []byte(value)}).FirstErr())

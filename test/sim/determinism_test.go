@@ -20,7 +20,7 @@ import (
 
 // orderIndependentFunctions iterate over a map, and have the same result and side effects in any order.
 var orderIndependentFunctions = strings.Fields(`
-	controller.GetACLs controller.ListNodeGroups controller.checkCapacity controller.getNodeCount controller.getRackLimit
+	controller.GetACLs controller.ListNodeGroups controller.canLeaveRack controller.checkCapacity controller.getNodeCount controller.getRackLimit
 	grouploads.MeasureStoredBytes memfs.copyEntries metadata.evictOlderHalf
 	leadership.assessLoad leadership.hasExcessTraffic
 	leaders.listMetadataPlacements recovery.areAllGroupsHeld recovery.getHighestTerm recovery.readQuarantinedGeneration routing.GetLiveNodes
