@@ -123,3 +123,63 @@ heartbeats had announced 100 ms, and took each other for down. A longer interval
   that it misses is a violation.
 - The first run with 600 servers had not finished the idle step ten minutes after its start. A profile at 150 servers
   showed 36% of that step in the simulator's own `checkReadyNode`. The command now skips it, and `CheckInvariants`.
+
+## 200 processes
+
+On 3c06bf10, creating 48,000 groups on 200 local nodes timed out. The suspect was the announcements, which cost groups times nodes. That guess was wrong: the timeout came from the placement.
+
+```sh
+bench/idle/many_nodes.py bin/pacelog --directory /dev/shm --phase-seconds 5 --timeout 140
+```
+
+200 nodes in three racks share an otherwise idle machine of 32 cores (AMD EPYC) with the load generator. Each has `GOMAXPROCS=2`, a `memory-limit` of 512 MiB and its data on tmpfs.
+One topic has 2,000 groups and gets 2,000 appends/s. The other has 48,000, from one command. The versions alternated, three runs each.
+
+**3c06bf10** formed a cluster in 3.5 to 5.5 s. In all three runs `topic create` timed out, and the phase had not ended after 134 s. The script does not repeat the command, and the RSS of under 13 GiB
+suggests that the topic was never written. **174da9dc** passed all three; CPU time and RSS are sums over the nodes:
+
+| Phase | Seconds | CPU seconds | RSS at its end, GiB |
+|---|---|---|---|
+| Formation | 6.1, 4.9, 3.8 | 140, 105, 89 | 10, 10, 9 |
+| Creation, until healthy | 26.3, 11.7, 13.4 | 577, 254, 292 | 40, 29, 30 |
+| Idle | 5.1 | 28, 27, 28 | 41, 31, 31 |
+| Load, with the clients' start | 5.2 | 94, 94, 99 | 41, 32, 32 |
+| SIGKILL of 66 nodes, until node 1 names a live leader for every group | 4.2, 5.0, 4.3 | 110, 128, 116 | 29, 27, 27 |
+| Their restart 5 s later, until healthy | 19.4, 16.7, 18.4 | 552, 462, 504 | 48, 42, 43 |
+
+All 223,977 acknowledged records were read back, and no append was refused or uncertain. **The p99 was far above 50 ms:** up to 1.5 s in the windows of 5 s around the kill, and 1.1 to 1.5 s in the worst one of the return.
+It was 4 ms in the last window. The load before the kill was too short to give a steady p99. The first run's creation took twice as long as the others, for an unknown reason.
+
+### Where the time went
+
+At 60 nodes with 15,000 groups, nothing stood out: on five cores the creation took 9 s, and receiving announcements was 5% of its profile. One run at the full size on 12 cores, before the changes to the placement,
+took 96 s to create the groups. Two thirds of the samples from ten nodes were in `Plan`, which runs only on the metadata leader.
+
+The greedy placement leaves 720 to 776 replicas per node, and `balanceLoad` evens them out in thousands of moves. For each move it scanned all 750 groups of about 40 sources, because every server of the same rack counts as near.
+The planner's benchmark had racks of four, where the same topic takes 1 s. `BenchmarkPlan48000GroupsInThreeRacks` now covers large racks.
+
+| Change | Gain by itself |
+|---|---|
+| Remember the pairs of servers without an allowed move. Not kept | Still above 25 s of wall time. Each move changes the groups of four servers, and so invalidates their entries |
+| Skip targets beyond twice the span of the source's groups | Planning takes 11 CPU s in place of 46 |
+| Also skip other racks if none has room for any of those groups (`controller/move_range.go`) | 2.0 to 2.4 s in place of 11. Half of that is the greedy pass |
+| The table of views points into the routes, and a membership has no spare capacity | 360 live bytes per route in place of 525, for 50,000 routes. No gain in RSS was visible at 60 nodes |
+| The Kafka server parses the brokers' addresses once per catalog, and not at each change of a leader | It was 2% of the profiles at 60 nodes. The gain was not measured by itself |
+
+The planning times are single runs on a loaded machine. A checksum of the placement is the same before and after for five layouts. Computing the ranges costs `BenchmarkReconcile20000Groups` 28 ms in place of 24, off the loop.
+
+### What stands in the way
+
+The failover and the return use 26 to 28 of the 32 cores, so the machine limits them: a node gets a seventh of a core, and needs about 0.9 CPU s for the failover and 2.5 for the return. Separate machines were not measured.
+These shares are from the run on 12 cores, for ten surviving nodes:
+
+| Work | Grows as | Failover | Return |
+|---|---|---|---|
+| Receiving announcements | Groups times nodes | 20% | 10% |
+| Sending frames, with heartbeats and probes | Up to nodes squared | 18% | 28% |
+| Dialing each dead node four times per second | Nodes squared | 18% | Under 2% |
+| Planning leader transfers | Local leaders | 5% | 9% |
+
+- No single cause is left. Announcements to nodes without a replica could be collected for a tick, which would delay those nodes' Metadata. That was not built.
+- Each node's restart changes the catalog, and every node then visits all its replicas in `ReconcileGroups`: 5 to 10% of a return at 60 nodes. It was left, because a replica's effective settings depend on the catalog's version.
+- Each node holds about 1 kB per group of the cluster, in the catalog and the routes, and the collector [allows four times as much garbage](garbage-collector.md). Nodes that share a machine therefore need a `memory-limit` that fits their number.
