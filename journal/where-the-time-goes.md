@@ -84,3 +84,51 @@ The receivers still waited: the window stayed at its bound of 32 MiB while 50 to
 | Then all servers lose power within 9 s | In step 4.8 s after the restart. None of 41.9 million acknowledged records was lost, but the p99 stayed above 30 s |
 
 After that restart the servers led 0 to 359 groups each, and the limit of one change a minute kept it so. One server, whose host took 48%, fell to 479 appends/s and kept its 173 groups.
+
+## After the changes for a slow server: 31374aba
+
+That build also [survives retry storms](retry-storms.md) and spreads leaders after a restart. It ran on a third set of machines, the 22 least disturbed of 28. A producer may have 4,500 records in flight.
+The load is 300,000 appends/s, groups retain 32 MiB so that compaction runs, and the rack is away for 6 minutes. That is not the longest outage that the disks hold.
+
+| | One verified run |
+|---|---|
+| Fetched per server | 1.37 to 1.39 GB |
+| **In step after; the limit** | **19.3 s; 5.4 s** |
+| The process answers: half of the machines, 90%, the last | 0.6, 0.8, 0.8 s |
+| Counts for quorum: the same; of the replicas | 1.9, 19.3, 19.3 s; 1.3, 2.1, 19.3 s |
+| In step: the same; of the replicas | 18.1, 19.3, 19.3 s; 13.8, 17.2, 19.3 s |
+| The returning machines' cores until 90%: server, tunnel, taken by the host, idle | 26-30, 10-11, 7-17, 46-56% |
+| Their disks: busy; MB/s | 38-47%; 126-146 |
+| The sources' cores, from 5 to 15 s: the same four shares; their loops | 34-48, 4-27, 1-49, 13-31%; 87-100% busy |
+| An append before the kill: median, p99 | 32-43, 122-266 ms |
+| Of that at the leader, on the median server | 20, 75 ms |
+| An echo between servers; from the load machines | A p99 of 27 to 42; 39 to 54 ms |
+| While the rack was away | A median of 0.1 to 1.1 s, and **9.5% of the run's appends failed** |
+
+The four machines finished within 1.2 s of each other. The tail is the last tenth of the replicas, 2.1 s. The receivers waited for the sources, and those for their links: two sampled sources each held 6 to 14 MB
+that they had read and not sent, behind send windows of 3 to 8 MB, while an echo took 18 to 35 ms.
+
+With a rack away, most commits need both remaining replicas. One remaining server lost 45% of its time to its host, and one load machine 65%, whose echo then had a p99 of 7 s.
+
+| Other runs on these machines, at 300,000/s | Median, ms | p99 of the windows | Failed | CPU per append, µs |
+|---|---|---|---|---|
+| 31374aba, all servers up, in two runs | 32 to 48 | 92 to 561 ms | None | 105 to 116 |
+| 3c06bf10, 30 s, not verified | 71 to 124 | Over 10 s | 4.7% | 113 to 134 |
+| Kafka as above, not verified | 338 to 436 | Over 7 s | 3.4%, with a rack away for 60 s | 138 to 166 |
+
+Kafka's rack was in its ISRs 21.2 s after that outage of 60 s, its start included.
+
+| Fault at 300,000/s | 5a241434 | 31374aba |
+|---|---|---|
+| A rack is cut off for 35 s: p99 in the first 13 s; then | 1.7-2.9 s; 0.5-0.9 s | 1.2 s; 0.3-0.4 s |
+| It returns: the worst p99 | 5.5 s | 0.6 s |
+| All servers lose power: in step after the restart | 4.8 s | 4.7 s |
+| The p99 is as before | Not within 42 s | After 13 s |
+| Lost; failed | None; 0.18% | None of 42.0 million; none |
+
+## What stands in the way
+
+- **50 ms cannot be shown on these machines at this load.** An append needs an echo from its client and one between servers. In the best window of any run at 300,000/s, those had a p99 of 31 and 18 ms, and appends 92 ms.
+  The tunnel's one thread was 80% busy on a server.
+- **The loop is 68 to 100% busy** while its process uses 3 to 4 of 8 cores. Most of that is serial work, or time in which the host has taken the loop's core. With a rack away, the remaining servers have no reserve.
+- **A catch-up takes 1.8 to 4.4 times its limit.** That limit is an idle link's. What the tunnels carry beside the load was not measured, so it is unknown how much of the rest is the send window's.

@@ -34,7 +34,9 @@ func newAccountingCommand() *cobra.Command {
 		}
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 1, ' ', tabwriter.AlignRight)
 		writeMachines(table, r.machines, r.result.StartTime.Unix()+*from, r.result.StartTime.Unix()+*to)
-		writePhases(table, slices.DeleteFunc(r.machines, func(m machineRecord) bool { return len(m.progress) == 0 }))
+		writePhases(table, slices.DeleteFunc(r.machines, func(m machineRecord) bool {
+			return len(m.progress) == 0 || m.progress[len(m.progress)-1].Metrics == nil // not restarted, or Kafka
+		}))
 		return table.Flush()
 	}
 	return command
