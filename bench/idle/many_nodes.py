@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from run import Cluster  # noqa: E402
+from run import Cluster
 
 
 class LargeCluster(Cluster):
@@ -37,7 +37,7 @@ class LargeCluster(Cluster):
             self.stop_node(node)
 
     def try_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
-        return subprocess.run([self.options.binary, *arguments, "--server", self.get_address(1, 9094)], capture_output=True, text=True)
+        return subprocess.run([self.options.binary, *arguments, "--server", self.get_address(1, 9094)], check=False, capture_output=True, text=True)
 
     def is_healthy(self) -> bool:
         return self.try_command("cluster", "status").returncode == 0 and self.are_ready(list(self.processes))
