@@ -33,6 +33,9 @@ type Flusher struct {
 	requested             []*group.Group
 	guaranteedRequestTime time.Duration
 
+	// lastReservedSyncTime is the maximum of the replicas' reservations; see isAgedSyncDue.
+	lastReservedSyncTime time.Duration
+
 	// blockedPinSequence is the oldest pin whose base found no room in the WAL, until blockedPinExpiry.
 	blockedPinSequence uint64
 	blockedPinExpiry   time.Duration

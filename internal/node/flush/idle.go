@@ -19,7 +19,7 @@ func (q *Flusher) GetIdleDeadline(g *group.Group) time.Duration {
 	case f.cachedOffset != g.GetState().NextOffset && int64(g.GetRecentBytes()) > q.CountUnsyncedBytes(g):
 		return f.markTime + cacheRetention
 	case g.GetRecentBytes() > 0 || f.snapshotVersion != version:
-		return f.syncTime + MaxUnsyncedAge
+		return f.getAgedSyncDeadline()
 	}
 	return raft.NoDeadline
 }

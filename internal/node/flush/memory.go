@@ -15,6 +15,8 @@ type unsyncedMemory struct {
 	// the idle replicas.
 	candidates     []syncCandidate
 	candidateBytes int64
+	// quietBytes is the part of the idle replicas, and of those that wait for the start time of an aged sync.
+	quietBytes int64
 }
 
 type syncCandidate struct {

@@ -22,8 +22,6 @@ const (
 	minMergedWriteRate = 50
 	// flushQueueSeconds of WAL writes that wait for their segments are a full backlog.
 	flushQueueSeconds = 2
-	// MaxUnsyncedAge is when a quiet replica's batches go to a segment, where retention can delete them.
-	MaxUnsyncedAge = 30 * time.Second
 	// cacheRetention is how long batches stay in memory for tailing consumers, as far as Limits.CachedBytes allows.
 	cacheRetention = 250 * time.Millisecond
 )
@@ -58,6 +56,8 @@ type groupState struct {
 	retryTime  time.Duration
 	syncTime   time.Duration
 	isSynced   bool // no sync had anything to do at the last TickFlush
+	// reservedSyncTime is the latest that isAgedSyncDue has assigned to the replica.
+	reservedSyncTime time.Duration
 	// The replica's applied bytes when the current sync began, and when the last successful one did.
 	syncingBytes, syncedBytes int64
 	// usesReferences describes the last write. baseSequence is the WAL write that a deferred sync waits for.
@@ -80,7 +80,9 @@ type groupState struct {
 // ResetFlushBacklog precedes the calls of TickFlush for all active replicas, which add up queuedBytes and unsynced.
 func (q *Flusher) ResetFlushBacklog() {
 	idleBytes := q.Groups.GetIdleTotals().UnsyncedBytes
-	q.queuedBytes, q.unsynced = 0, unsyncedMemory{totalBytes: idleBytes, candidateBytes: idleBytes, candidates: q.unsynced.candidates[:0]}
+	q.queuedBytes, q.unsynced = 0, unsyncedMemory{
+		totalBytes: idleBytes, candidateBytes: idleBytes, quietBytes: idleBytes, candidates: q.unsynced.candidates[:0],
+	}
 	locator := q.WAL.GetLocator()
 	q.hasRetainedFiles.Store(q.WAL.IsRetaining() && len(locator.GetFiles().Numbers) > 0)
 }
@@ -108,7 +110,7 @@ func (q *Flusher) TickFlush(g *group.Group) {
 	f.isSnapshotDue = (f.isSnapshotDue || f.removedEnd != snapshotVersion.RemovedEnd) && f.snapshotVersion != snapshotVersion
 	f.removedEnd = snapshotVersion.RemovedEnd
 	isPinOld, maxCopyBytes := g.IsPinOld(), q.Limits.CopyBytes
-	if g.Config != nil && g.Config.Compact && g.Config.MaxCompactionLagMillis > 0 {
+	if hasErasureDeadline(g) {
 		maxCopyBytes = 0 // a copy in a later WAL file could be retained beyond the deadline
 	}
 	switch {
@@ -120,7 +122,7 @@ func (q *Flusher) TickFlush(g *group.Group) {
 			g.DetachRecent()
 			g.SaveBase()
 		}
-	case isPinOld || f.isSnapshotDue || now-f.syncTime > MaxUnsyncedAge:
+	case isPinOld || f.isSnapshotDue || q.isAgedSyncDue(g):
 		q.SyncEverything(g)
 	}
 	q.countUnsyncedMemory(g)
