@@ -332,9 +332,15 @@ func (r *receiver) selectWaitingBackfill() (selected *backfill) {
 	for _, b := range r.running {
 		running[b.disk] = append(running[b.disk], b.priority)
 	}
+	var refused *backfill // its disk has no stream for its tier, and so none for a less important one
 	for _, b := range r.backfills {
-		if b.stream == nil && b.hasGap() && b.hasPlan && now >= b.retryTime && (selected == nil || b.priority.isBefore(selected.priority)) &&
-			canStartStream(b.priority, running[b.disk]) && r.hasDiskSpace(b) {
+		switch {
+		case b.stream != nil || !b.hasGap() || !b.hasPlan || now < b.retryTime:
+		case selected != nil && !b.priority.isBefore(selected.priority):
+		case refused != nil && b.disk == refused.disk && b.priority.tier >= refused.priority.tier:
+		case !canStartStream(b.priority, running[b.disk]):
+			refused = b
+		case r.hasDiskSpace(b):
 			selected = b
 		}
 	}
