@@ -75,6 +75,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [stepdown-by-outcome](stepdown-by-outcome.md): A leader is judged by the time in which appends would miss the target; leaders balance by traffic.
 - [catch-up-diagnosis](catch-up-diagnosis.md): Why a catch-up beside compaction does not finish, by ablation, and the work that follows.
 - [stepdown-flapping](stepdown-flapping.md): Equal overload moves no leader, an unfit node sheds its excess first, and loss on client links counts as misses.
+- [slow-followers](slow-followers.md): The window also widens for the delays of a follower that commits need.
 - [retry-storms](retry-storms.md): A starved leader reads its peers first, delays new connections, and gives up the groups that it does not serve.
 - [stepdown-diagnosis](stepdown-diagnosis.md): Why a stalling leader keeps its groups, and why a burst drains slowly.
 - [append-path](append-path.md): Where an append's CPU time goes, and what lowered it.

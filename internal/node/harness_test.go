@@ -47,6 +47,7 @@ type testCluster struct {
 type testMember struct {
 	cluster *testCluster
 	id      ids.Node
+	rack    string
 	fs      *memfs.FS
 	loop    *looptest.Loop
 	node    *Node
@@ -112,7 +113,7 @@ func (m *testMember) open() (err error) {
 		nodeLoop = m.cluster.wrapLoop(m)
 	}
 	m.node, err = Open(Config{
-		ID: m.id, DataDirectory: "/", Seeds: testSeeds, MemoryLimitBytes: m.cluster.memoryBytes,
+		ID: m.id, Rack: m.rack, DataDirectory: "/", Seeds: testSeeds, MemoryLimitBytes: m.cluster.memoryBytes,
 		MaxClusterVersion: m.maxClusterVersion, Cluster: m.expectedCluster, HasAuthentication: m.cluster.hasAuthentication,
 		Experiments: Experiments{ShardCount: 2*int(m.id) - 1, ShardWorkPerThread: 1},
 		PeerAddress: fmt.Sprint(m.id), KafkaAddress: fmt.Sprint("kafka:", m.id), HTTPAddress: fmt.Sprint("http:", m.id),

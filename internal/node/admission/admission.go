@@ -20,6 +20,7 @@ type Controller struct {
 	uncommittedBytes int
 	processorTime    load.RateMeter // in nanoseconds
 	commits          load.CommitCounts
+	followerDelay    time.Duration // the highest of RecordFollowerDelay since UpdateLimits
 }
 
 // Init must precede any other call.

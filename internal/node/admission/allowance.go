@@ -26,6 +26,8 @@ const (
 type resourceUsage struct {
 	idleCores  float64
 	inputDelay time.Duration // see loop.Loop
+	// followerDelay is how much longer than this node the slowest follower takes that a pending commit needs.
+	followerDelay time.Duration
 	// diskHeadroom is 1 or more for prompt WAL writes without a flush backlog, and 0 or less for a saturated disk.
 	diskHeadroom float64
 	// walBusyShare is the part of the time in which a WAL write is at the disk.
@@ -41,7 +43,7 @@ func (u resourceUsage) getProcessorHeadroom() float64 { return u.idleCores/satur
 // the drain rate would lower each other until only the fixed part was left. A saturated resource cancels its part. That
 // cannot hold the rate down, because a lower rate ends the saturation.
 func (w *window) computeAllowance() time.Duration {
-	hostDelay := loopDelaysPerCommit * max(0, w.drain.getLoopDelay()-timerResolution)
+	hostDelay := loopDelaysPerCommit * max(0, w.drain.getLoopDelay()+w.usage.followerDelay-timerResolution)
 	commitShare := float64(w.drain.getCommitCount()) / manyCommitsPerSample
 	jitter := scaleDuration(jitterFactor*w.drain.getJitter(), min(commitShare, w.usage.diskHeadroom))
 	allowance := min(hostDelay+jitter, maxAllowanceFactor*w.budget.Target+inputDelayFactor*w.usage.inputDelay)

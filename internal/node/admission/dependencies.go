@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
@@ -45,6 +46,7 @@ type Disk interface {
 // Peers is implemented by peers.Table.
 type Peers interface {
 	ListSharingPeers() []*peers.Peer
+	FindPeer(id ids.Node) *peers.Peer
 }
 
 // Flusher is implemented by flush.Flusher.

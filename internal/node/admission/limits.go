@@ -21,6 +21,9 @@ const (
 	breadthDecay   = 0.95
 )
 
+// followerDelayDecay is the part of an earlier follower delay that each tick keeps, because a tick may find no pending commit.
+const followerDelayDecay = 0.95
+
 // fairRateDivisor is the highest usual replica count. With evenly spread leaders, a node leads at least that part of what it stores.
 const fairRateDivisor = 5
 
@@ -43,7 +46,10 @@ func (c *Controller) updateUsage() {
 	groupCount := float64(c.Queue.GetQueuedGroupCount())
 	groupShare := groupCount / float64(max(1, c.Health.GetHealth().LeaderCount))
 	breadth := max(groupCount/manyGroupCount, groupShare*groupShare, breadthDecay*c.window.usage.backlogBreadth)
+	followerDelay := max(c.followerDelay-c.Health.GetHealth().Delay, scaleDuration(c.window.usage.followerDelay, followerDelayDecay))
+	c.followerDelay = 0
 	c.window.usage = resourceUsage{
+		followerDelay:  followerDelay,
 		idleCores:      float64(coreCount) - c.processorTime.PerSecond/float64(time.Second),
 		inputDelay:     c.Loop.GetInputDelay(),
 		walBusyShare:   c.WAL.GetBusyShare(),

@@ -190,6 +190,7 @@ type Admission interface {
 	AddUncommittedBytes(addedBytes int)
 	CountUncommittedBytes(g *group.Group)
 	MarkIfOverdue(g *group.Group)
+	RecordFollowerDelay(g *group.Group)
 }
 
 // Appends is implemented by appends.Service.

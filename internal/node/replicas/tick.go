@@ -108,6 +108,7 @@ func (d *Driver) scanStores() {
 		d.Stores.RefreshFromStore(g)
 		d.Appends.ExpireAppends(g)
 		d.Admission.MarkIfOverdue(g)
+		d.Admission.RecordFollowerDelay(g)
 		d.Reads.DropFinishedReads(g)
 		d.Flusher.TickDiskless(g)
 		d.Flusher.TickFlush(g)
