@@ -18,7 +18,7 @@ from run import Cluster
 
 class LargeCluster(Cluster):
     def get_rack(self, node: int) -> int:
-        return (node - 1) % self.options.racks
+        return (node - 1) % int(self.options.racks)
 
     def start_node(self, node: int) -> None:
         os.makedirs(f"{self.root}/{node}", exist_ok=True)

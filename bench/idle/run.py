@@ -12,6 +12,7 @@ import sys
 import tempfile
 import time
 import urllib.request
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 NODES = (1, 2, 3)
@@ -19,19 +20,20 @@ OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 class Cluster:
-    def __init__(self, options, root):
-        self.options, self.root, self.processes = options, root, {}
+    def __init__(self, options: argparse.Namespace, root: str) -> None:
+        self.options, self.root = options, root
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
 
-    def get_address(self, node, port):
+    def get_address(self, node: int, port: int) -> str:
         return f"{self.options.network}.{node}:{port}"
 
-    def pin_command(self, index, command):
+    def pin_command(self, index: int, command: list[str]) -> list[str]:
         """Give node index, or the load generator at index 0, its quarter of --cores."""
         cores = self.options.cores.split(",")
         share = len(cores) // 4
         return ["taskset", "-c", ",".join(cores[index * share:(index + 1) * share]), *command] if share else command
 
-    def start_node(self, node):
+    def start_node(self, node: int) -> None:
         os.makedirs(f"{self.root}/{node}", exist_ok=True)
         with open(f"{self.root}/{node}.log", "a") as log:
             self.processes[node] = subprocess.Popen(self.pin_command(node, [
@@ -39,19 +41,19 @@ class Cluster:
                 "--seeds", ",".join(self.get_address(seed, 9093) for seed in NODES), "--kafka-addr", self.get_address(node, 9092),
                 "--peer-addr", self.get_address(node, 9093), "--http-addr", self.get_address(node, 9094)]), stderr=log)
 
-    def stop_node(self, node, is_graceful=False):
+    def stop_node(self, node: int, is_graceful: bool = False) -> None:
         process = self.processes.pop(node)
         process.terminate() if is_graceful else process.kill()
         process.wait()
 
-    def fetch_page(self, node, path):
+    def fetch_page(self, node: int, path: str) -> str | None:
         assert self.processes[node].poll() is None, f"node {node} has exited: {Path(f'{self.root}/{node}.log').read_text()[-1000:]}"
         try:
-            return OPENER.open(f"http://{self.get_address(node, 9094)}{path}", timeout=30).read().decode()
+            return str(OPENER.open(f"http://{self.get_address(node, 9094)}{path}", timeout=30).read(), "utf-8")
         except OSError:
             return None
 
-    def list_leaders(self, node):
+    def list_leaders(self, node: int) -> list[int]:
         """Return the leader of each group from a Kafka Metadata v0 response, which the event loop does not build."""
         request = struct.pack(">hhihi", 3, 0, 0, 0, 0)
         with socket.create_connection((f"{self.options.network}.{node}", 9092)) as connection, connection.makefile("rb") as reader:
@@ -59,7 +61,7 @@ class Cluster:
             response = reader.read(int.from_bytes(reader.read(4), "big"))
         fields, leaders = io.BytesIO(response[4:]), []
 
-        def read_integer(size):
+        def read_integer(size: int) -> int:
             return int.from_bytes(fields.read(size), "big", signed=True)
         for _ in range(read_integer(4)):
             fields.read(4)
@@ -74,21 +76,21 @@ class Cluster:
                 fields.read(4 * read_integer(4))
         return leaders
 
-    def are_ready(self, nodes=NODES, path="/readyz"):
+    def are_ready(self, nodes: Iterable[int] = NODES, path: str = "/readyz") -> bool:
         return all(self.fetch_page(node, path) is not None for node in nodes)
 
-    def run_command(self, *arguments):
+    def run_command(self, *arguments: str) -> None:
         subprocess.run([self.options.binary, *arguments, "--server", self.get_address(1, 9094)], check=True, stdout=subprocess.DEVNULL)
 
-    def measure_cpu_percent(self, seconds):
-        def read_ticks():
+    def measure_cpu_percent(self, seconds: float) -> list[float]:
+        def read_ticks() -> list[int]:
             return [sum(map(int, Path(f"/proc/{process.pid}/stat").read_text().split()[13:15])) for process in self.processes.values()]
         before = read_ticks()
         time.sleep(seconds)
         return [round(100 * (end - start) / os.sysconf("SC_CLK_TCK") / seconds, 1) for start, end in zip(before, read_ticks())]
 
 
-def wait_until(condition, timeout=90):
+def wait_until(condition: Callable[[], bool], timeout: float = 90) -> float:
     start = time.time()
     while not condition():
         assert time.time() - start < timeout, f"the condition is still false after {timeout} s"
@@ -96,7 +98,7 @@ def wait_until(condition, timeout=90):
     return round(time.time() - start, 2)
 
 
-def measure_cluster(cluster, options):
+def measure_cluster(cluster: Cluster, options: argparse.Namespace) -> dict[str, object]:
     for node in NODES:
         cluster.start_node(node)
     wait_until(lambda: cluster.are_ready(path="/healthz"))
@@ -107,7 +109,7 @@ def measure_cluster(cluster, options):
         cluster.run_command("topic", "create", f"idle-{first}" if first else "events", "--policy", "delete",
                             "--groups", str(min(options.topic_groups, options.groups - first)))
     wait_until(cluster.are_ready)
-    result = {"groups": options.groups, "creation_s": round(time.time() - start, 1)}
+    result: dict[str, object] = {"groups": options.groups, "creation_s": round(time.time() - start, 1)}
     time.sleep(4)
     result["idle_cpu"] = cluster.measure_cpu_percent(options.idle_seconds)
     phase, log = options.phase_seconds, os.open(f"{cluster.root}/bench.log", os.O_WRONLY | os.O_CREAT)
@@ -141,7 +143,7 @@ def measure_cluster(cluster, options):
     return result
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary")
     parser.add_argument("--groups", type=int, default=20000)
