@@ -80,6 +80,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [stepdown-diagnosis](stepdown-diagnosis.md): Why a stalling leader keeps its groups, and why a burst drains slowly.
 - [append-path](append-path.md): Where an append's CPU time goes, and what lowered it.
 - [active-set](active-set.md): Idle replicas leave the tick, and digests replace their heartbeats.
+- [aged-syncs](aged-syncs.md): Thousands of quiet replicas that are due for a sync at once.
 - [idle-cost](idle-cost.md): The CPU time of an idle node.
 - [memory-limit](memory-limit.md): The default limit follows the machine, and connections have a budget.
 - [garbage-collector](garbage-collector.md): The space for garbage follows the cost of collecting it.

@@ -82,8 +82,7 @@ Single runs of `bench/idle/run.py` or its precursor, with two cores per node on 
 - **The failover of more than 2,048 idle groups is paced,** so it is slower per group than that of few. Below that it is as before.
 - **An idle replica's base is still copied forward in the WAL,** once per WAL target. The target grows by four times all bases, so they are at most a fifth of the writes, and nothing on an idle node beyond its probes.
   Ending that needs bases outside the WAL, which is a new format for replay, salvage and the detection of rollbacks.
-- **A group with one record still syncs its store after 30 s.** Appends spread over all 20,000 groups cost 667 such flushes per second, and a returning node needs a checkpoint and a backfill for each.
-  These are the likely causes of the two lower workloads' misses; neither was profiled on the disk.
+- **A group with one record still syncs its store after 30 s.** Those syncs are now [spread](aged-syncs.md), but a returning node needs a checkpoint and a backfill for each group with appends.
 - **A blocked live lane, or a pause of 2.5 s, activates all quiescent groups of that link at once.** They then cost what they did before.
 - **Each change of a leader is still announced to every node,** and the comparison of histories lists all shared groups every 30 s, in one turn of 20 to 30 ms.
 - A replica with references into the WAL, or on a full disk, stays active.
