@@ -30,6 +30,7 @@ average of 35 to 130 on 32 cores, so wall times are too long, and CPU times some
 | Three fuzzers at once | Not timed alone |
 | Builds, lint, planted bugs, fuzzers and the simulations under the race detector share one stage | Not timed alone |
 | Directed tests for the two planted bugs that only seeds 1,248 and 3,483 caught | `mutate` fell from 8,832 to about 2,600 CPU-seconds, one run each |
+| The simulations under the race detector run as many tests at once as there are cores, instead of 8 | `test/sim` needs 3,600 CPU-seconds there, so 8 at once bounded it at 450 s. Not timed alone |
 
 The long tests are taken from the skip events of `short`. A name prefix or a list would let both start at once, but a test that missed the convention would never run.
 Three tests use fewer seeds with `-short` instead of skipping. They are found in the source and repeated whole, so a tenth to a fifth of their cases still runs twice.
