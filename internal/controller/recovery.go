@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"slices"
+
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
 	"pacelog/internal/raft"
@@ -20,6 +22,8 @@ type RecordRecovery struct {
 	Recovery
 	Group     ids.Group `json:"group"`
 	KnownTerm uint64    `json:"known_term"` // the highest that the recovery's plan has seen
+	// EndOffset is at most the first offset that the recovered group assigns.
+	EndOffset int64 `json:"end_offset"`
 }
 
 // GetMinTerm returns a term that group has reached or reserved: by a recovery, or as the successor of a deleted topic.
@@ -39,6 +43,12 @@ func planRecordRecovery(catalog *Catalog, command *RecordRecovery) ([]batch.Reco
 		return nil, newError(CodeConflict, "another recovery of group %s has started since this one was planned; repeat the dry run", group.GetName())
 	}
 	records := catalog.planClusterVersion(version.Cluster5)
+	if command.EndOffset < catalog.GetInheritedEnd(group.ID) { // or the producers at the reused offsets would count as inherited
+		topic := *catalog.Topics[group.Topic]
+		topic.InheritedEnds = slices.Clone(topic.InheritedEnds)
+		topic.InheritedEnds[group.Partition] = command.EndOffset
+		records = append(records, newTopicRecord(&topic))
+	}
 	return append(records, newRecord(kindRecovery, formatGroupID(group.ID), encodeJSON(command.Recovery))), nil
 }
 

@@ -31,8 +31,9 @@ func checkKnownTerm(id ids.Group, knownTerm uint64) error {
 
 // commitRecovery orders a recovery after all earlier ones, before its replica exists: that of a data group through the
 // catalog, and that of the metadata group through the lineage. It calls checkSafety before and after that, and raises
-// request.KnownTerm to the term after which the recovered replica starts. sourceTerm is the source's highest.
-func (s *Service) commitRecovery(request *Request, sourceTerm uint64, checkSafety func() error, done func(error)) {
+// request.KnownTerm to the term after which the recovered replica starts. sourceTerm is the source's highest,
+// and endOffset its committed log end.
+func (s *Service) commitRecovery(request *Request, sourceTerm uint64, endOffset int64, checkSafety func() error, done func(error)) {
 	if err := cmp.Or(checkSafety(), s.CheckBuilds()); err != nil {
 		done(err)
 		return
@@ -50,7 +51,7 @@ func (s *Service) commitRecovery(request *Request, sourceTerm uint64, checkSafet
 		case request.Group == ids.MetadataGroup:
 			s.extendLineage(request, knownTerm, finish)
 		default:
-			s.recordRecovery(request.Group, knownTerm, finish)
+			s.recordRecovery(request.Group, knownTerm, endOffset, finish)
 		}
 	})
 }
@@ -85,10 +86,11 @@ func (s *Service) CheckBuilds() error {
 
 // recordRecovery commits the recovery of a data group to the catalog. The recovery of the metadata group may have lost
 // earlier records of that kind, but its generation is above theirs.
-func (s *Service) recordRecovery(id ids.Group, knownTerm uint64, done func(previousTerm uint64, err error)) {
+func (s *Service) recordRecovery(id ids.Group, knownTerm uint64, endOffset int64, done func(previousTerm uint64, err error)) {
 	previousTerm := max(knownTerm, raft.GetFirstTerm(s.Directory.GetIdentity().Lineage.GetGeneration()))
 	command := &controller.RecordRecovery{
-		Group: id, KnownTerm: knownTerm, Recovery: controller.Recovery{Source: s.Config.ID, FirstTerm: raft.GetRecoveredTerm(previousTerm)},
+		Group: id, KnownTerm: knownTerm, EndOffset: endOffset,
+		Recovery: controller.Recovery{Source: s.Config.ID, FirstTerm: raft.GetRecoveredTerm(previousTerm)},
 	}
 	s.Metadata.RecordRecovery(command, commitTimeout, func(err error) {
 		if err != nil {

@@ -132,7 +132,7 @@ func (s *Service) prepareRecovery(g *group.Group, request *Request, done func([]
 		if err != nil {
 			done(nil, err)
 		} else {
-			s.commitRecovery(request, g.GetHighestTerm(states), checkSafety, func(err error) { done(states, err) })
+			s.commitRecovery(request, g.GetHighestTerm(states), g.GetState().NextOffset, checkSafety, func(err error) { done(states, err) })
 		}
 	}
 	checkGaps := func(states []replica.SharedState, err error) {
@@ -172,7 +172,7 @@ func (s *Service) recoverWithoutCopy(request Request, done func(error)) {
 		}
 		return nil
 	}
-	s.commitRecovery(&request, 0, checkSafety, func(err error) {
+	s.commitRecovery(&request, 0, 0, checkSafety, func(err error) {
 		if err != nil {
 			done(err)
 			return
