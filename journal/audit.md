@@ -361,3 +361,22 @@ A third of the starts had `GODEBUG=cpu.avx2=off`. It compared every record that 
 | `rolling-restart`, `downgrade`, `deferred-mixed`, `deferred-power`, `long-catch-up`, `catch-up` | Five passed. In `deferred-power`, a node reported overload for 90 s while the host's load average rose to 180; no check of records failed |
 
 No metric shows the WAL bypass, so it is not known how many of the crashes met it.
+
+## Planned leaders, unserved groups and fetch watches, 31374aba to beb9718a
+
+These runs used a copy of the audit with further scenarios, which are not in the repository. No check of records failed in any of them.
+
+| Test | Result |
+|---|---|
+| On beb9718a: `mixed`, `data-loss`, `deferred-power`, `recover`, `backup`, `catch-up`, the next row's scenario, and two with idle groups | All passed |
+| One node lags, all lose power, and during the elections one fails again or loses its disk | Passed with 3 and 5 nodes. Every group accepted appends within 5.4 s in the first two runs |
+| The lagging node returns with syncs of 50 to 850 ms instead | It won as the planned leader and stayed for the one-minute rule. In 4 of 4 rounds, reads from the start of 3 of 9 groups exceeded 3 s; on ea1ff983 in 0 of 4. A gap was the first guess, but the two leaders that were inspected had none. It is a known issue |
+| 15 fetch sessions during changes between 3 and 5 replicas, forced transfers, pauses and partitions | 990,000 checks without a stale high watermark. The last moves ended 72 s after the faults in one run, and had not ended after 90 s in two; those inspected waited for the one-minute rule |
+| A flood of 24 MB/s, while syncs of 600 ms move to the next node every 12 s | A group changed its leader as often as every 10 s, mostly because it admitted no append: 58 and 27 violations of the strict one-minute rule. ea1ff983 had none, but 6,900 failed appends against 580 in the first run |
+| Steady overload: equal slow disks on 3 and 5 nodes, unequal ones, and 4,000 producers that saturate the processors | No leader change |
+| 2,500 producers with a timeout of 1 s, while nodes stop | No append failed, and the slowest took 1.4 s |
+| Links of one node delayed by 300 ms each way | The slowest appends took 1.2 s, which matches forwarding to that node and its commit. A client with a timeout of 1 s can therefore make no progress while that node leads |
+| `retention.ms=15000` on an idle partition | The records expire after 32 s, as on ea1ff983, because they reach a segment after 30 s |
+
+Two bugs were fixed: a [retry that was written twice](bugs/bug-restored-copy-has-the-sequences-of-its-original.md) to a restored copy after two recoveries,
+and the producer store's check for a bad sector, which could compare with a page of another disk.
