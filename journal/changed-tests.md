@@ -220,3 +220,4 @@ the two fixtures below that gained a miss share, had no second reader.
 | `TestRestartedMajorityDoesNotWaitForALostLongerLog` | It blocks the bulk lane too, over which the [planned leader](elections.md#a-planned-leader-after-a-restart) would fetch the longer log and so lose its vote floor | The same assertions; a second model checked it |
 | `TestLongPollOfASessionEndsForAnUnreadPartition` | It first reads a record of every partition. Under load, the client's first fetch had a fifth of the partitions, and waited for those | The same rounds and timeout |
 | The jitter, priority and replay tests of `internal/catchup` | They follow new signatures | The same assertions |
+| `TestMapOrderReachesNoRun` | `controller.canLeaveRack` joins the functions that may iterate over a map | It returns whether any rack qualifies, which no order changes |
