@@ -29,7 +29,38 @@ The new build also has the shards, and the latency at low load is the price of t
 In runs at 200,000/s on 5 cores per node, about a fifth of the records shared a batch, because their producer had five requests in flight.
 
 Six nodes and their franz-go generator on one such machine, at 120,000/s in all, had a worst p99 of 68.5 ms and 121 µs per append with ea1ff983, and 52.2 ms and 114 µs with 33541575 (one run each).
-Blocks were 40 and 34 µs of that. The second build lacks the assembly of the columnar decoder and of the columns, and the changes to the cycle. **The p99 of 50 ms was not measured with those.**
+Blocks were 40 and 34 µs of that. The second build lacks the assembly of the columnar decoder and of the columns, and the changes to the cycle. The next section has them.
+
+## 120,000 appends/s with the generator on the same machine
+
+Three alternating runs of 3c06bf10 and beb9718a on one 32-vCPU EPYC, on tmpfs and loopback without limits. The open-loop franz-go generator has 200 producers and a tailing consumer, and takes 10 to 13 of the cores.
+Latencies are those of the worst 5 s window. **The p99 of 50 ms was met in one of three steady runs, and in no run with patching.**
+
+| Six nodes, 200 groups of telemetry, from 10 to 20 s | 3c06bf10 | beb9718a |
+|---|---|---|
+| p99, ms | 4,708 / 99.9 / 101.8 | 85.6 / 51.4 / 42.3 |
+| p50, ms | 94.9 / 28.3 / 32.0 | 36.2 / 19.4 / 16.5 |
+| The servers' CPU per append, µs | 142 / 128 / 127 | 120 / 117 / 115 |
+| Peak RSS, MiB | 434 / 387 / 386 | 677 / 684 / 634 |
+| p50 at 30,000/s, in the first 5 s, ms | 5.2 / 2.0 / 2.1 | 5.0 / 4.8 / 4.7 |
+| CPU steal over 32 vCPUs, s | 23 / 2 / 13 | 16 / 1 / 0 |
+
+Every append was acknowledged and verified. The host was 78 to 84% busy, and the new build's p99 follows its steal. The old build had more steal in each pair; the second pair is the closest.
+The new build's costs are about 65% more memory and twice the median latency at low load. The rate steps up at 5 s, and the window after that step had 737 / 74 / 167 against 91 / 64 / 45 ms.
+
+In the second workload, one of three nodes is stopped from 10 to 40 s. It has 500 groups and 80% random values, and the rate falls to 80,000/s at 45 s.
+
+| Patching | 3c06bf10 | beb9718a |
+|---|---|---|
+| p99 before the stop, ms | No result / 4,604 / 4,228 | 64.2 / 66.7 / 54.3 |
+| p99 from 10 to 15 s, with the stop, ms | No result / 56,736 / 49,551 | 69.1 / 74.4 / 57.7 |
+| p99 from 15 to 40 s, on two nodes, ms | No result / 70,195 / 78,458 | 52.4 / 53.7 / 46.4 |
+| p99 from 40 to 45 s, in the catch-up, ms | No result / 48,356 / 57,450 | 86.9 / 87.7 / 75.8 |
+| p99 at 80,000/s, ms | No result / 43,669 / 52,442 | 28.4 / 29.4 / 27.6 |
+| In step after | Not during any of the three runs | Within 12 s in all; 5.1 s in the third, the only one whose time was kept |
+| CPU steal, s | 80 / 1 / 40 | 2 / 6 / 3 |
+
+The old build's first run reached the harness's timeout of about 150 s during verification. The new build violated only the p99 limit. In its first and third run, it took 86 and 85 µs per append and had a peak RSS of 1,823 and 1,791 MiB.
 
 ## Where the time goes
 

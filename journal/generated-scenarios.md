@@ -67,7 +67,7 @@ and merges none that has several records. By calculation it therefore needs a la
 ## Fresh seeds on a noisy host
 
 Seeds 3001 to 3024 at d5d46629, one run each, four at once on 8 cores each. The host's processors waited 29 to 100 s per eight seeds. **Only 6 of 21 met the goal,** and 3 were excluded.
-All finished, and 14 within 1.5 times the roofline. The earlier build did not run on these seeds, so the fall from 16 of 23 is not attributed to the seeds, the host or the code.
+All finished, and 14 within 1.5 times the roofline. The earlier build did not run beside it; the next section compares the two.
 Seed 3003 alone ran on both, side by side on another machine: 3.21 times at 153.6 ms on ea1ff983, and 3.00 times at 58.9 ms after it.
 
 | Missed by | Seed: time / roofline, p99 in ms |
@@ -77,3 +77,51 @@ Seed 3003 alone ran on both, side by side on another machine: 3.21 times at 153.
 | Latency | 3001: 1.41, 95. 3004: 1.50, 51. 3007: 1.40, 55. 3009: 1.33, 65. 3015: 0.44, 53. 3020: 1.24, 94. 3023: 1.26, 194. 3024: 1.41, 2949 |
 
 The three slowest, 3002, 3003 and 3016, have three nodes, compaction, and live records at 23 to 29% of a disk. The roofline charges their two sources neither for the flush nor for compaction.
+
+## Both builds on the same seeds
+
+**The fall from 16 of 23 to 6 of 21 comes mostly from the seeds. No regression was found.** The 11 seeds that got a verdict from both builds got the same one: 8 met and 3 missed.
+The new build met the goal in 8 of 10 on seeds 2001 to 2012, where it missed the same two as 9b5eb69e, and in 3 of 9 on seeds 3001 to 3012.
+
+ea1ff983 and ed253cf0 ran in three alternating sets of eight seeds, one run per seed and build, four at once on 8 cores each of a 32-vCPU EPYC, with `--data-dir /dev/shm`.
+`test/lab` is identical in both, so a seed has the same scenario and roofline formula. Each build used its own load generator.
+
+| Set | Seeds | CPU steal over 32 vCPUs, s: ea1ff983 | ed253cf0 |
+|---|---|---|---|
+| 1 | 2001 to 2004, 3001 to 3004 | **3,804** | 176 |
+| 2 | 2005 to 2008, 3005 to 3008 | 139 | 18 |
+| 3 | 2009 to 2012, 3009 to 3012 | 2 | 164 |
+
+**The old build's first set is invalid:** steal took 45% of its processor time. Those eight seeds compare nothing, and they include 3002 and 3003, two of the three slowest above.
+
+Each cell has the verdict, the seconds until in step, their ratio to the roofline, and the p99 in ms with its control in parentheses.
+
+| Seed | ea1ff983 | ed253cf0 |
+|---|---|---|
+| 2001 | *Invalid.* Excluded: 56.0 s, 3.96, 2752.5 (175.1) | Excluded: 15.1 s, 1.09, 34.3 (117.8) |
+| 2002 | *Invalid.* Excluded: 40.4 s, 6.25, 228.4 (148.5) | Missed: 12.4 s, 1.94, 66.6 (29.4) |
+| 2003 | *Invalid.* Excluded: 45.4 s, 3.39, 157.7 (72.2) | Met: 16.8 s, 1.25, 22.4 (13.3) |
+| 2004 | *Invalid.* Excluded: 21.4 s, 1.53, 90.6 (97.3) | Met: 7.8 s, 0.56, 47.4 (19.2) |
+| 2005 | Met: 12.6 s, 1.35, 37.4 (22.8) | Met: 12.2 s, 1.32, 34.0 (20.2) |
+| 2006 | Missed: 4.8 s, 1.48, 2015.2 (25.5) | Missed: 4.5 s, 1.41, 1245.2 (33.5) |
+| 2007 | Met: 5.9 s, 0.70, 32.3 (8.1) | Met: 6.1 s, 0.72, 34.3 (7.8) |
+| 2008 | Met: 16.0 s, 1.26, 28.0 (22.0) | Met: 15.5 s, 1.26, 28.8 (19.8) |
+| 2009 | Met: 15.1 s, 1.12, 34.3 (14.1) | Met: 15.3 s, 1.13, 36.1 (14.3) |
+| 2010 | Met: 9.3 s, 1.23, 24.1 (19.6) | Met: 9.0 s, 1.18, 32.3 (17.5) |
+| 2011 | Excluded: 12.1 s, 1.54, infinite (8499.8) | Excluded: 11.0 s, 1.53, infinite (9830.4) |
+| 2012 | Met: 7.4 s, 1.00, 38.9 (21.6) | Met: 6.9 s, 0.93, 35.3 (22.8) |
+| 3001 | *Invalid.* Not finished in 150 s | Excluded: 19.7 s, 1.45, 102.4 (95.2) |
+| 3002 | *Invalid.* Excluded: 104.6 s, 10.32, infinite (1278.0) | Missed: 26.7 s, 3.06, 356.4 (49.2) |
+| 3003 | *Invalid.* Not finished in 150 s | Excluded: 22.2 s, 2.45, 143.4 (51.7) |
+| 3004 | *Invalid.* Excluded: 32.5 s, 4.92, 174.1 (88.6) | Missed: 9.9 s, 1.50, 52.7 (25.7) |
+| 3005 | Met: 13.0 s, 1.20, 25.9 (47.6) | Met: 14.4 s, 1.32, 24.8 (11.8) |
+| 3006 | Excluded: 44.4 s, 2.94, 80.4 (117.2) | Missed: 26.3 s, 1.74, 72.7 (21.0) |
+| 3007 | Excluded: 17.5 s, 2.13, 65.5 (305.2) | Missed: 11.1 s, 1.33, 53.2 (30.7) |
+| 3008 | Excluded: 5.7 s, 0.44, 35.8 (61.2) | Met: 5.8 s, 0.45, 44.3 (20.7) |
+| 3009 | Missed: 12.5 s, 1.57, 67.1 (17.5) | Missed: 10.8 s, 1.35, 71.4 (13.4) |
+| 3010 | Excluded: 9.2 s, 1.11, infinite (7962.6) | Excluded: 9.3 s, 1.12, infinite (8028.2) |
+| 3011 | Met: 16.1 s, 1.04, 23.3 (11.1) | Met: 15.8 s, 1.02, 21.4 (11.5) |
+| 3012 | Missed: 35.9 s, 4.06, 62.0 (39.2) | Missed: 16.6 s, 1.85, 76.8 (41.5) |
+
+Of those 11 seeds, nine have ratios within 0.12 of each other. The new build is faster on 3009 and 3012, which had at most 1 s of steal on both builds. Its p99 is higher on six and lower on five.
+One run per seed cannot show a difference of a few milliseconds. Seeds 3009 and 3012 miss on both builds without steal, so the host alone does not explain the misses.
