@@ -89,64 +89,6 @@ func (t *trial) measureIdleNodes(ctx context.Context) error {
 	return nil
 }
 
-func (t *trial) measureRackRestart(ctx context.Context) error {
-	const reportWindowCount = 5
-	rack := t.cluster.listRackNodes()
-	killIndex := countWindows(t.warmUp) + reportWindowCount
-	restartIndex := killIndex + countWindows(t.downtime)
-	if err := t.startLoad(ctx, loadgen.Workload{Rate: t.rate}); err != nil {
-		return err
-	}
-	if err := t.waitForWindow(ctx, killIndex); err != nil {
-		return err
-	}
-	t.cluster.killNodes(rack...)
-	if err := t.waitForWindow(ctx, restartIndex); err != nil {
-		return err
-	}
-	restartTime := time.Now()
-	for _, node := range rack {
-		if err := t.cluster.startNode(node); err != nil {
-			return err
-		}
-	}
-	// The time is that of the start of the successful check, which may itself wait for maxLag.
-	var seconds float64
-	err := waitUntil(ctx, t.catchUpTimeout, func(ctx context.Context) error {
-		seconds = time.Since(restartTime).Seconds()
-		return t.system.checkInStep(ctx, t.cluster, rack)
-	})
-	if err != nil {
-		seconds = math.Inf(1)
-		t.addNote("not in step after %v: %v", t.catchUpTimeout, err)
-	}
-	endIndex := restartIndex + (int(time.Since(restartTime)/window)/reportWindowCount+1)*reportWindowCount
-	t.runner.StopAt(time.Duration(endIndex) * window)
-	if err := t.waitForWindow(ctx, endIndex); err != nil {
-		return err
-	}
-	consumed, err := t.cluster.getUsage()
-	if err != nil {
-		return err
-	}
-	series := t.finishLoad(ctx)
-	var windowP99s []figure
-	for index := restartIndex; index < endIndex; index += reportWindowCount {
-		windowP99s = append(windowP99s, getP99(series, index, index+reportWindowCount))
-	}
-	for index := killIndex - reportWindowCount; index < endIndex; index++ {
-		t.Curve = append(t.Curve, point{figure(index - restartIndex), getP99(series, index, index+1)})
-	}
-	t.addNote("p99 per 5 s %v", windowP99s)
-	t.addMetric("in_step_s", seconds)
-	t.addMetric("worst_p99_ms", float64(slices.Max(windowP99s)))
-	t.addMetric("p99.9_ms", float64(series.GetWindows(restartIndex, endIndex).GetTotal().GetQuantile(0.999)))
-	t.addMetric("p99_before_ms", float64(getP99(series, killIndex-reportWindowCount, killIndex-1)))
-	t.addMetric("p99_down_ms", float64(getP99(series, restartIndex-reportWindowCount, restartIndex)))
-	t.addMetric("rss_MiB", consumed.peakRSSMiB)
-	return nil
-}
-
 // getP99 is infinite if the generator is so late that it has issued nothing of the last window.
 func getP99(series *loadgen.Series, first, end int) figure {
 	if series.GetWindows(end-1, end).GetTotal().ScheduledCount == 0 {

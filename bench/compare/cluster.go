@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,25 +39,14 @@ type cluster struct {
 	nodeCount      int
 	groupCount     int
 	coreCount      int
+	cores          coreList
+	limits         sandbox.Limits
 	usesClientZstd bool
 	// sandbox is nil if the nodes run on loopback without limits.
 	sandbox   *sandbox.Sandbox
 	loopback  string
 	commands  [maxNodeCount + 1][]string
 	processes [maxNodeCount + 1]*localcluster.Process
-}
-
-// pinLoadGenerator keeps this process off the nodes' cores.
-func pinLoadGenerator(nodeCount, coreCount int) error {
-	firstCore, lastCore := nodeCount*coreCount, runtime.NumCPU()-1
-	if coreCount == 0 {
-		return nil
-	}
-	if coreCount < 0 || firstCore > lastCore {
-		return fmt.Errorf("--cores %d needs more than %d cores, and this machine has %d", coreCount, firstCore, lastCore+1)
-	}
-	defer runtime.SetDefaultGOMAXPROCS() // The runtime would take up to a second to notice.
-	return runCommand(context.Background(), "taskset", "-a", "-p", "-c", fmt.Sprintf("%d-%d", firstCore, lastCore), strconv.Itoa(os.Getpid()))
 }
 
 func runCommand(ctx context.Context, arguments ...string) error {
@@ -68,19 +56,20 @@ func runCommand(ctx context.Context, arguments ...string) error {
 	return nil
 }
 
-func newCluster(o *options, groupCount int, isLimited bool) (*cluster, error) {
+func newCluster(o *options, cores coreList, groupCount int, isLimited bool) (*cluster, error) {
 	directory, err := os.MkdirTemp(o.dataDirectory, "pacelog-compare-")
 	if err != nil {
 		return nil, err
 	}
 	c := &cluster{directory: directory, nodeCount: o.nodeCount, groupCount: groupCount, coreCount: o.coreCount, usesClientZstd: o.usesClientZstd, loopback: fmt.Sprintf("127.88.%d.", os.Getpid()%256)}
+	c.cores, c.limits = cores, sandbox.Limits{DiskBytesPerSecond: o.diskMiB << 20, NetworkBytesPerSecond: o.networkMbit * 125_000}
 	if isLimited {
 		c.sandbox, err = sandbox.Create(len(c.processes), directory)
 	}
 	for node := 0; node < len(c.processes) && err == nil; node++ {
 		err = os.Mkdir(c.getDataDirectory(node), 0o700)
 		if err == nil && isLimited && node != controllerNode {
-			err = c.sandbox.SetLimits(node+1, sandbox.Limits{DiskBytesPerSecond: o.diskMiB << 20, NetworkBytesPerSecond: o.networkMbit * 125_000})
+			err = c.sandbox.SetLimits(node+1, c.limits)
 		}
 	}
 	if err != nil {
@@ -131,13 +120,41 @@ func (c *cluster) startNode(node int) (err error) {
 		return nil
 	}
 	if c.coreCount > 0 && node != controllerNode {
-		arguments = slices.Concat([]string{"taskset", "-c", fmt.Sprintf("%d-%d", node*c.coreCount, (node+1)*c.coreCount-1)}, arguments)
+		arguments = slices.Concat([]string{"taskset", "-c", c.getNodeCores(node).String()}, arguments)
 	}
 	if c.sandbox != nil {
 		arguments = slices.Concat(c.sandbox.GetCommandPrefix(node+1), arguments)
 	}
 	c.processes[node], err = localcluster.StartProcess(arguments, c.getDataDirectory(node)+".log")
 	return err
+}
+
+// setLimitsLifted removes the limits of the running nodes and lets them use all cores, or restores both.
+func (c *cluster) setLimitsLifted(ctx context.Context, isLifted bool) error {
+	var errs []error
+	for node, process := range c.processes[:c.nodeCount] {
+		if !process.IsRunning() {
+			continue
+		}
+		limits, cores := c.limits, c.getNodeCores(node)
+		if isLifted {
+			limits, cores = sandbox.Limits{}, c.cores
+		}
+		errs = append(errs, c.sandbox.SetLimits(node+1, limits), cores.pinProcess(ctx, process.GetID()))
+	}
+	return errors.Join(errs...)
+}
+
+// getReceivedBytes returns the bytes that the links of nodes have received.
+func (c *cluster) getReceivedBytes(nodes []int) (receivedBytes uint64, err error) {
+	for _, node := range nodes {
+		byteCount, err := c.sandbox.GetReceivedBytes(node + 1)
+		if err != nil {
+			return 0, err
+		}
+		receivedBytes += byteCount
+	}
+	return receivedBytes, nil
 }
 
 func (c *cluster) killNodes(nodes ...int) {

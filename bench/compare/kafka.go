@@ -73,6 +73,9 @@ func (s *kafkaSystem) getJavaCommand(arguments ...string) []string {
 func (s *kafkaSystem) configureNodes(ctx context.Context, c *cluster) error {
 	var formats errgroup.Group
 	for node := range c.commands {
+		if node >= c.nodeCount && node != controllerNode {
+			continue
+		}
 		config := fmt.Sprintf(kafkaBrokerConfig, c.getAddress(node, clientPort), c.getAddress(node, peerPort), getRackName(node))
 		if s.hasQuota {
 			config += kafkaQuotaConfig

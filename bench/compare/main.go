@@ -28,7 +28,9 @@ type options struct {
 	warmUp, duration               time.Duration
 	downtime, catchUpTimeout       time.Duration
 	diskMiB, networkMbit, quotaMiB int64
-	generatorMiB                   int64
+	generatorMiB, backlogMB        int64
+	backlogBatchRecords            int
+	repeatsFile                    bool
 	isVerified, usesClientZstd     bool
 	buildDirectory, dataDirectory  string
 	baselinePath, jsonPath         string
@@ -48,10 +50,13 @@ func parseOptions() (*options, error) {
 	pflag.Float64Var(&o.bulkRate, "bulk-rate", 150_000, "records/s of the cell bulk")
 	pflag.BoolVar(&o.usesClientZstd, "client-zstd", false, "compress each batch in the producer; Kafka protocol only")
 	pflag.Float64Var(&o.firstRate, "first-rate", 0, "skip the steps of a rate search below this rate")
-	pflag.StringVar(&o.payload, "payload", "telemetry", "telemetry or random")
+	pflag.StringVar(&o.payload, "payload", "telemetry", "telemetry, random or file:PATH")
+	pflag.BoolVar(&o.repeatsFile, "repeat-file", false, "let a group receive the payload file more than once")
 	pflag.DurationVar(&o.warmUp, "warm-up", 20*time.Second, "load before a measurement; a JVM needs about 20s")
 	pflag.DurationVar(&o.duration, "duration", 10*time.Second, "measured time of the cells steady, bulk and idle")
 	pflag.DurationVar(&o.downtime, "downtime", time.Minute, "time from the kill of a rack to its restart")
+	pflag.Int64Var(&o.backlogMB, "backlog-mb", 0, "MB of values that the cell rack writes without limits after --downtime, to shorten a long outage")
+	pflag.IntVar(&o.backlogBatchRecords, "backlog-batch", 1, "records in each batch of --backlog-mb")
 	pflag.DurationVar(&o.catchUpTimeout, "catch-up-timeout", 90*time.Second, "time after which a catch-up counts as infinite")
 	pflag.Int64Var(&o.diskMiB, "disk-mib", 100, "MiB/s of each node's disk in the cell rack")
 	pflag.Int64Var(&o.networkMbit, "network-mbit", 1000, "Mbit/s of each node's link in the cell rack")
@@ -86,6 +91,8 @@ func parseOptions() (*options, error) {
 		return nil, fmt.Errorf("--nodes %d is not %d or %d", o.nodeCount, rackCount, maxNodeCount)
 	case o.nodeCount != maxNodeCount && (slices.Contains(o.systemNames, "dragonboat") || slices.Contains(o.systemNames, "floor")):
 		return nil, fmt.Errorf("the systems dragonboat and floor need --nodes %d", maxNodeCount)
+	case o.backlogMB < 0 || o.backlogBatchRecords < 1:
+		return nil, fmt.Errorf("--backlog-mb %d must not be negative, and --backlog-batch %d must be positive", o.backlogMB, o.backlogBatchRecords)
 	case o.generatorMiB < 1:
 		return nil, fmt.Errorf("--generator-mib %d must be positive", o.generatorMiB)
 	case o.runCount < 1 || o.groupCount < 1 || o.duration < window:
@@ -118,7 +125,8 @@ func runComparison() error {
 
 // measureCells also returns the results of failed runs.
 func measureCells(o *options) ([]*result, error) {
-	if err := pinLoadGenerator(o.nodeCount, o.coreCount); err != nil {
+	cores, err := pinLoadGenerator(o.nodeCount, o.coreCount)
+	if err != nil {
 		return nil, err
 	}
 	// A collection counts as the servers' latency; see journal/load-generator.md.
@@ -136,7 +144,7 @@ func measureCells(o *options) ([]*result, error) {
 					continue
 				}
 				current := &result{Cell: cellName, System: systemName, Run: run}
-				if err := runTrial(ctx, o, cell, system, current); err != nil {
+				if err := runTrial(ctx, o, cores, cell, system, current); err != nil {
 					current.Notes = append(current.Notes, "error: "+err.Error())
 					errs = append(errs, fmt.Errorf("run %d of %s on %s failed", run, cellName, systemName))
 				}

@@ -16,7 +16,7 @@ import (
 
 const (
 	setupTimeout = 90 * time.Second
-	pollInterval = 250 * time.Millisecond
+	pollInterval = 100 * time.Millisecond
 	// maxLag is how far behind the other replicas a replica may be and count as in step.
 	maxLag = 500 * time.Millisecond
 )

@@ -31,9 +31,9 @@ type trial struct {
 	runner  *loadgen.Runner
 }
 
-func runTrial(ctx context.Context, o *options, cell cell, system system, result *result) (err error) {
+func runTrial(ctx context.Context, o *options, cores coreList, cell cell, system system, result *result) (err error) {
 	runtime.GC() // No trial pays for the garbage of the previous one.
-	c, err := newCluster(o, cmp.Or(cell.groupCount, o.groupCount), cell.isLimited)
+	c, err := newCluster(o, cores, cmp.Or(cell.groupCount, o.groupCount), cell.isLimited)
 	if err != nil {
 		return err
 	}
@@ -64,9 +64,12 @@ func runTrial(ctx context.Context, o *options, cell cell, system system, result 
 }
 
 // startLoad adds a tailing consumer for the systems that can be read.
-func (t *trial) startLoad(ctx context.Context, workload loadgen.Workload) (err error) {
-	workload.Name, workload.Payload = workloadName, loadgen.Payload(t.payload)
-	config := loadgen.Config{Workloads: []loadgen.Workload{workload}, Window: window, Timeout: appendTimeout}
+func (t *trial) startLoad(ctx context.Context, workloads ...loadgen.Workload) (err error) {
+	for index := range workloads {
+		workload := &workloads[index]
+		workload.Name, workload.Payload, workload.RepeatFile = cmp.Or(workload.Name, workloadName), loadgen.Payload(t.payload), t.repeatsFile
+	}
+	config := loadgen.Config{Workloads: workloads, Window: window, Timeout: appendTimeout}
 	if t.system.getFeatures().includes(hasReads) {
 		config.TailCount, config.Verify = 1, t.isVerified
 	}

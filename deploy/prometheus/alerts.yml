@@ -8,15 +8,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader"
-          description: A group has lost its majority, or this node is cut off. Run pacelog cluster status.
+          description: A partition has lost its majority, or this node is cut off. Run pacelog cluster status.
       - alert: PacelogGroupsOffline
         # Every node counts every group, so this needs no running replica.
         expr: max by (job) (pacelog_cluster_groups_leaderless) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} groups have no reachable leader"
-          description: All of a group's nodes may be down. Run pacelog cluster status.
+          summary: "{{ $value }} partitions have no reachable leader"
+          description: All of a partition's nodes may be down. Run pacelog cluster status.
       - alert: PacelogClusterDown
         # A node without a cluster answers, but is unready and has no replica, not even of the metadata group.
         expr: >-
@@ -34,7 +34,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Appends are refused, stalled or not committed: {{ $labels.cause }}"
-          description: pacelog cluster status names the groups, the nodes and the reason.
+          description: pacelog cluster status names the partitions, the nodes and the reason.
       - alert: PacelogAppendLatencyHigh
         # The quantile is interpolated within a bucket, so it decides only for nodes of release 0.3.0.
         expr: >-
@@ -88,7 +88,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
-          description: Its groups run with one replica fewer. Run pacelog node safe-to-stop before stopping another.
+          description: Its partitions run with one replica fewer. Run pacelog node safe-to-stop before stopping another.
       - alert: PacelogNodeProblem
         expr: pacelog_node_problems > 0
         for: 5m
@@ -102,7 +102,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps refusing a producer's epoch, sequence or owner"
-          description: pacelog cluster status names the groups and the error. Two clients may share one producer identity.
+          description: pacelog cluster status names the partitions and the error. Two clients may share one producer identity.
       - alert: PacelogLogLinesDropped
         expr: increase(pacelog_log_dropped_lines_total[10m]) > 0
         labels: {severity: warning}
@@ -120,7 +120,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} groups have a voter out of step"
+          summary: "{{ $value }} partitions have a voter out of step"
           description: pacelog cluster status names the nodes, with the catch-up rate and an estimate.
       - alert: PacelogCatchUpStalled
         expr: pacelog_catchup_replicas > 0 and sum without (form) (rate(pacelog_catchup_received_bytes_total[5m])) == 0

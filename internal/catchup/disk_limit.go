@@ -13,8 +13,9 @@ const (
 	minRequestWait   = 200 * time.Millisecond
 	minReadingShare  = 0.8
 	readingTickCount = 12
-	// diskLimitHold is the time without a read after which the backfill counts as finished.
-	diskLimitHold = 500 * time.Millisecond
+	// diskLimitHold is the time without a read after which the backfill counts as finished. It outlasts the periods in
+	// which the receiver uses other sources, because the end of a deferral slows this one for seconds.
+	diskLimitHold = 2 * time.Second
 )
 
 // diskLimit detects that receivers wait for this node's disk. The result lasts for the whole backfill, because the remedy

@@ -74,6 +74,11 @@ func (e *Engine) GetReceiveRate() float64 {
 	return max(e.receiver.meter.PerSecond, e.pacer.receiveRate.PerSecond)
 }
 
+// GetWriteDelay returns how long received blocks have recently waited until they were written, by Little's law.
+func (e *Engine) GetWriteDelay() time.Duration {
+	return time.Duration(estimateSeconds(e.receiver.meanUnwrittenBytes, e.GetReceiveRate()) * float64(time.Second))
+}
+
 // GetPendingWriteBytes returns the bytes that the streams have requested or received, and not written yet.
 func (e *Engine) GetPendingWriteBytes() int64 {
 	r := e.receiver
@@ -134,7 +139,7 @@ func (e *Engine) GetBaseRoundTrip() time.Duration {
 	return e.pacer.delays.getBaseRoundTrip(e.loop.Now())
 }
 
-// TakeReplayBytes returns how many bytes from segments one response to a consumer may hold, since
+// TakeReplayBytes returns how many bytes of old records one response to a consumer may hold, since
 // those share the link with live traffic as backfill does.
 func (e *Engine) TakeReplayBytes() int { return e.pacer.takeReplayBytes(e.loop.Now()) }
 

@@ -21,6 +21,11 @@ func extendEstimate(estimate *segment.Estimate, replica Replica, coverage *segme
 	estimate.StoredBytes += int64(float64(rawBytes) * float64(coverage.StoredBytes+1) / float64(coverage.RawBytes+1))
 }
 
+// shouldPreferMemory reports that the store may hold offset as a reference, which takes a small read for each batch.
+func shouldPreferMemory(coverage *segment.Coverage, offset int64) bool {
+	return coverage.References.RawBytes > 0 && offset >= coverage.MaxPassPoint
+}
+
 // listRecentBatches returns about maxBytes of the batches in memory from the start of offsets on.
 func listRecentBatches(replica Replica, offsets segment.Range, maxBytes int64) (batches []segment.Batch) {
 	replica.VisitRetained(offsets.Start, func(recent *segment.Batch) bool {

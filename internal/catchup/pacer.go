@@ -28,6 +28,7 @@ type pacer struct {
 	receiveWindow         window // requested backfill
 	sendWindow            window // unconfirmed backfill
 	sendRate, receiveRate load.RateMeter
+	egressRate            load.RateMeter // of backfill and clients' records
 	replay                replayLimit
 }
 
@@ -77,5 +78,8 @@ func (p *pacer) adjustLimits(now time.Duration, current load.Load, latencyFactor
 	p.receiveWindow.limitToThroughput(p.receiveRate.PerSecond, maxRequestQueueTime+2*(current.RoundTrip+p.delays.jitter), minRequestQueueBytes)
 
 	replayBudget := max(time.Duration(float64(current.Budget.Network)*latencyFactor), 1)
-	p.replay.adjustBytes(rawDelay, replayBudget, p.sendRate.PerSecond > initialReplayBytes) // its bursts would be taken for jitter
+	isBesideBackfill := p.sendRate.PerSecond > initialReplayBytes
+	p.replay.adjustBytes(rawDelay, replayBudget, isBesideBackfill) // its bursts would be taken for jitter
+	p.egressRate.UpdateOverSecond(now, sentBytes+current.ClientBytes)
+	p.replay.raiseToThroughput(p.egressRate.PerSecond, current.Budget.Network, isBesideBackfill)
 }

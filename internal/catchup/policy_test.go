@@ -135,3 +135,16 @@ func TestReplayLimitReturnsToItsInitialSizeBesideABackfill(t *testing.T) {
 	}
 	require.InEpsilon(t, initialReplayBytes, limit.bytes, 2*replayGain)
 }
+
+func TestReplayLimitStaysAtWhatTheLinkHasCarried(t *testing.T) {
+	for bytesPerSecond, expectedBytes := range map[float64]float64{1e6: minReplayBytes, 15e6: 60e3, 1e9: smallReplayBytes} {
+		limit := replayLimit{bytes: minReplayBytes}
+		limit.raiseToThroughput(bytesPerSecond, 4*time.Millisecond, true)
+		require.InDelta(t, expectedBytes, limit.bytes, 1)
+	}
+	for bytesPerSecond, expectedBytes := range map[float64]float64{1e6: minReplayBytes, 100e6: 800e3, 1e9: maxReplayBytes} {
+		limit := replayLimit{bytes: minReplayBytes}
+		limit.raiseToThroughput(bytesPerSecond, 4*time.Millisecond, false)
+		require.InDelta(t, expectedBytes, limit.bytes, 1)
+	}
+}

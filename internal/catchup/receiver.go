@@ -82,6 +82,8 @@ type receiver struct {
 	meter            load.RateMeter
 	totals           Status
 
+	meanUnwrittenBytes int64 // over meterTickCount
+
 	externalRequests []externalRequest
 	externalBytes    int64 // their part of window.usedBytes
 }
@@ -134,6 +136,7 @@ func (r *receiver) addGroup(group ids.Group) {
 
 func (r *receiver) handleTick(now time.Duration) {
 	r.remainingBytes = r.getRemainingBytes()
+	r.meanUnwrittenBytes += (r.unwrittenBytes - r.meanUnwrittenBytes) / meterTickCount
 	if now >= r.abandonedExpiry {
 		r.abandoned = nil
 	}

@@ -5,9 +5,11 @@ import "time"
 const (
 	// initialReplayBytes is one span of a compressed store. Only a slow link needs less.
 	initialReplayBytes = 512 << 10
-	minReplayBytes     = 128 << 10
-	maxReplayBytes     = 4 << 20
-	replayGain         = 0.05
+	minReplayBytes     = 32 << 10
+	// smallReplayBytes is the minimum beside a backfill, on a link that has shown that it sends them within the budget.
+	smallReplayBytes = 128 << 10
+	maxReplayBytes   = 4 << 20
+	replayGain       = 0.05
 	// After replayIdleTickCount ticks without a response, the delay is not the replay's.
 	replayIdleTickCount = 80
 )
@@ -38,7 +40,18 @@ func (r *replayLimit) adjustBytes(queueDelay, budget time.Duration, isBesideBack
 	r.bytes, r.idleTickCount = min(max(r.bytes, minReplayBytes), maxReplayBytes), r.idleTickCount+1
 }
 
+// raiseToThroughput undoes a decrease that cannot have been needed, because the link carries at least bytesPerSecond. A
+// consumer that lags on a busy node would otherwise get too little per round trip to catch up.
+// Twice the budget is the delay that adjustBytes tolerates. Beside a backfill, larger reads would take its disk time.
+func (r *replayLimit) raiseToThroughput(bytesPerSecond float64, budget time.Duration, isBesideBackfill bool) {
+	if isBesideBackfill {
+		r.bytes = max(r.bytes, min(bytesPerSecond*budget.Seconds(), smallReplayBytes))
+	} else {
+		r.bytes = max(r.bytes, min(bytesPerSecond*2*budget.Seconds(), maxReplayBytes))
+	}
+}
+
 // isSmall is window.isSmall for the responses.
 func (r *replayLimit) isSmall() bool {
-	return r.idleTickCount >= replayIdleTickCount || r.bytes <= 2*minReplayBytes
+	return r.idleTickCount >= replayIdleTickCount || r.bytes <= 2*smallReplayBytes
 }

@@ -253,7 +253,7 @@ func (s *sender) readBlocks(stream *outboundStream, readBytes int64) {
 	}
 	stored := store.EstimateRange(offsets)
 	var recent []segment.Batch
-	if stored.End == offsets.Start {
+	if stored.End == offsets.Start || shouldPreferMemory(store.GetCoverage(), offsets.Start) {
 		recent = listRecentBatches(replica, offsets, readBytes)
 	}
 	var blocks []segment.Block

@@ -111,7 +111,7 @@ func (r *receiver) splitLargestGap() {
 // findSplitOffset returns from where an idle source can take over the gap of b, or 0.
 func (r *receiver) findSplitOffset(b *backfill) (offset int64, idleSource ids.Node) {
 	now, stream := r.loop.Now(), b.stream
-	if len(stream.requests) < sourceLimitedRequestCount || now-stream.openTime < refreshInterval || now-stream.waitStart > maxSplitWait ||
+	if !stream.isLimitedBySource(now) || now-stream.openTime < refreshInterval || now-stream.waitStart > maxSplitWait ||
 		float64(b.plan.bytes) < minSplitSeconds*b.meter.PerSecond {
 		return 0, ids.NoNode
 	}
@@ -124,6 +124,11 @@ func (r *receiver) findSplitOffset(b *backfill) (offset int64, idleSource ids.No
 		}
 	}
 	return 0, ids.NoNode
+}
+
+// isLimitedBySource also tests the age of the requests, because several streams from one slow source leave each only a few.
+func (s *inboundStream) isLimitedBySource(now time.Duration) bool {
+	return len(s.requests) >= sourceLimitedRequestCount || len(s.requests) > 1 && now-s.requests[0].time >= minRequestWait
 }
 
 func (r *receiver) canShareGap(idle candidate, current ids.Node) bool {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/ids"
 )
 
 const (
@@ -53,5 +55,22 @@ func TestSourceThatWasSlowAtTheStartSharesALargeGap(t *testing.T) {
 	c := newSplitCluster(t, 2)
 	c.receiver.engine.receiver.recordSourceSpeed(leaderID, mebibyte, time.Second)
 	require.Less(t, c.runUntilIdle(), singleSourceDuration*8/10)
+	c.requireComplete()
+}
+
+func TestIdleSourceSharesOneOfSeveralLargeGaps(t *testing.T) {
+	t.Parallel()
+	const gapCount = 3
+	c := newTestCluster(t, 3, Options{DisablePacing: true})
+	c.receiver.engine.SetMaxInflightBytes(8 * mebibyte)
+	for _, source := range c.nodes[1:] {
+		diskQueue := link{bytesPerSecond: slowSourceRate}
+		source.loop.GetDoneDelay = func() time.Duration { return diskQueue.enqueueBytes(c.clock.Now(), maxChunkBytes) }
+	}
+	for index := range ids.Group(gapCount) {
+		c.addGroup(testGroup+index, splitGapBytes/2)
+	}
+	c.receiver.engine.receiver.recordSourceSpeed(leaderID, mebibyte/8, time.Second)
+	require.Less(t, c.runUntilIdle(), gapCount*singleSourceDuration/2*8/10)
 	c.requireComplete()
 }

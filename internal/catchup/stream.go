@@ -216,7 +216,7 @@ func (r *receiver) sendRequests() {
 		if len(stream.requests) == 0 {
 			stream.waitStart = now
 		}
-		stream.requests = append(stream.requests, reservation{sequence: stream.lastSequence, bytes: bytes})
+		stream.requests = append(stream.requests, reservation{sequence: stream.lastSequence, bytes: bytes, time: now})
 		stream.requestedBytes += bytes
 		r.window.usedBytes += bytes
 		r.totals.PeakInflightBytes = max(r.totals.PeakInflightBytes, r.getInflightBytes())

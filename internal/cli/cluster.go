@@ -203,8 +203,8 @@ func getSettingValue(settings []controller.ConfigValue, name string) string {
 func newClusterVerifyCommand() *cobra.Command {
 	return newAdminCommand(&cobra.Command{
 		Use:   "verify [TOPIC]",
-		Short: "Compare the records of every group's replicas",
-		Long: `Compare the records of every group's replicas, while the cluster runs. The exit code is 2 if
+		Short: "Compare the records of every partition's replicas",
+		Long: `Compare the records of every partition's replicas, while the cluster runs. The exit code is 2 if
 replicas differ or if one could not be compared.`,
 		Example: "  pacelog cluster verify\n  pacelog cluster verify telemetry",
 	}, func(s *session, arguments []string) error {

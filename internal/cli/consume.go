@@ -64,16 +64,16 @@ func newConsumeCommand() *cobra.Command {
 		Use:   "consume TOPIC",
 		Short: "Print a topic's records, one per line",
 		Long: `Print a topic's records, one per line, up to the end that the topic had when the command started.
-Each group is printed in order; different groups interleave. A compacted group is read further if newer
+Each partition is printed in order; different partitions interleave. A compacted partition is read further if newer
 records may have replaced unread ones. The exit code is 1 if records were deleted before they were read.
-Of Kafka transactions, only the committed ones are printed, and a group ends at its first open one.
+Of Kafka transactions, only the committed ones are printed, and a partition ends at its first open one.
 
---json prints JSON Lines with group, offset, time, timestamp_ms, key, value and headers. time is null for a
-timestamp outside the years 0 to 9999. A key or value that is not UTF-8 is given as key_base64 or
-value_base64. Use it for values that may contain line breaks, and with 'produce --format records' to copy a topic.
+--json prints JSON Lines with group (the partition), offset, time, timestamp_ms, key, value and headers. time is
+null for a timestamp outside the years 0 to 9999. A key or value that is not UTF-8 is given as key_base64
+or value_base64. Use it for values that may contain line breaks, and with 'produce --format records' to copy a topic.
 
 --key, --since and --until filter on the server, through --server. Times are the records' timestamps, in any
-order. --key reads the groups that the key maps to, also from before the topic gained groups.`,
+order. --key reads the partitions that the key maps to, also from before the topic gained partitions.`,
 		Example: `  pacelog consume events
   pacelog consume telemetry --from end --follow --json
   pacelog consume telemetry --group 3 --from 1200 --count 10
@@ -83,7 +83,7 @@ order. --key reads the groups that the key maps to, also from before the topic g
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.from, "from", "start", "`position`: start, end, an offset, an age such as 15m, or an RFC 3339 time")
-	flags.Int32SliceVar(&options.groups, "group", nil, "read only the groups with these `numbers` (default: all)")
+	flags.Int32SliceVar(&options.groups, "group", nil, "read only the partitions with these `numbers`; not a consumer group (default: all)")
 	flags.Lookup("group").DefValue = ""
 	flags.BoolVarP(&options.isFollowing, "follow", "f", false, "keep printing new records")
 	flags.Uint64VarP(&options.maxCount, "count", "n", 0, "stop after this `number` of records")
@@ -91,7 +91,7 @@ order. --key reads the groups that the key maps to, also from before the topic g
 	flags.String("key", "", "print only records with this `key`")
 	flags.String("since", "", "print only records from this `time` on: an age such as 15m, or an RFC 3339 time")
 	flags.String("until", "", "print only records before this `time`")
-	flags.BoolVar(&options.isEveryGroup, "all-groups", false, "search every group for --key")
+	flags.BoolVar(&options.isEveryGroup, "all-groups", false, "search every partition for --key")
 	flags.BoolVar(&options.isUncommitted, "uncommitted", false, "also print the records of open and aborted transactions")
 	command.MarkFlagsMutuallyExclusive("group", "all-groups")
 	connection := addKafkaFlags(command)

@@ -13,10 +13,10 @@ import (
 	"pacelog/internal/raft"
 )
 
-const groupNameHelp = "GROUP is TOPIC:NUMBER, or metadata for the metadata group."
+const groupNameHelp = "GROUP is a partition as TOPIC:NUMBER, or metadata for the metadata group."
 
 func newGroupCommand() *cobra.Command {
-	return newParentCommand("group", "Inspect and repair log groups (Kafka partitions)",
+	return newParentCommand("group", "Inspect and repair partitions, which pacelog calls groups",
 		newGroupDescribeCommand(), newTransferLeaderCommand(), newGroupRecoverCommand(), newForgottenCommand(),
 		newPrintDisplacedCommand(), newAppendDisplacedCommand())
 }
@@ -24,8 +24,8 @@ func newGroupCommand() *cobra.Command {
 func newGroupDescribeCommand() *cobra.Command {
 	return addWatchFlag(newAdminCommand(&cobra.Command{
 		Use:     "describe GROUP",
-		Short:   "Show a group's replicas, their lag and its leader changes",
-		Long:    "Show a group's replicas, their lag and its leader changes.\n" + groupNameHelp,
+		Short:   "Show a partition's replicas, their lag and its leader changes",
+		Long:    "Show a partition's replicas, their lag and its leader changes.\n" + groupNameHelp,
 		Example: "  pacelog group describe telemetry:17\n  pacelog group describe metadata",
 	}, func(s *session, arguments []string) error {
 		_, err := show(s, func() (*api.GroupDetail, error) { return s.client.DescribeGroup(s.ctx, arguments[0]) }, renderGroup)
@@ -83,8 +83,8 @@ func newTransferLeaderCommand() *cobra.Command {
 	var target ids.Node
 	command := newAdminCommand(&cobra.Command{
 		Use:     "transfer-leader GROUP",
-		Short:   "Move a group's leadership to another replica",
-		Long:    "Move a group's leadership to another replica that is in step.\n" + groupNameHelp,
+		Short:   "Move a partition's leadership to another replica",
+		Long:    "Move a partition's leadership to another replica that is in step.\n" + groupNameHelp,
 		Example: "  pacelog group transfer-leader telemetry:17\n  pacelog group transfer-leader telemetry:17 --to 4",
 	}, func(s *session, arguments []string) error {
 		if s.command.Flags().Changed("to") {
@@ -111,11 +111,11 @@ func newGroupRecoverCommand() *cobra.Command {
 	var fencedSource ids.Node
 	command := addForceFlag(newAdminCommand(&cobra.Command{
 		Use:   "recover GROUP",
-		Short: "Restart a group that has lost its majority, or some of its records, for good",
-		Long: `Restart a group that has lost its majority for good, from the longest surviving log. Its gaps are
+		Short: "Restart a partition that has lost its majority, or some of its records, for good",
+		Long: `Restart a partition that has lost its majority for good, from the longest surviving log. Its gaps are
 filled from the other survivors, quarantined data included. Acknowledged records that none of them holds are
-lost, so first try to bring the other nodes back. A group whose leader has a gap keeps its replicas: only the gap
-is filled or given up. A group without any copy restarts empty.
+lost, so first try to bring the other nodes back. A partition whose leader has a gap keeps its replicas: only the gap
+is filled or given up. A partition without any copy restarts empty.
 
 Recover 'metadata' first: it records every other recovery. Its own recovery fences all nodes that do not take part.
 Each node first exports the intact records that the recovered log omits; see 'group append-displaced'. Even with

@@ -100,7 +100,7 @@ func newSafeToStopCommand() *cobra.Command {
 	return newSelectionCommand(&cobra.Command{
 		Use:   "safe-to-stop [NODE...]",
 		Short: "Say whether nodes or a rack can be stopped now",
-		Long: `Say whether the nodes can be stopped together now, or which groups would lose their majority or
+		Long: `Say whether the nodes can be stopped together now, or which partitions would lose their majority or
 their only complete copy. Only voters that hold every record count toward the majority.
 The exit code is 2 if the nodes cannot be stopped.`,
 		Example: "  pacelog node safe-to-stop 4\n  pacelog node safe-to-stop --rack rack-2",
@@ -132,7 +132,7 @@ func newDrainCommand() *cobra.Command {
 	command := newSelectionCommand(&cobra.Command{
 		Use:   "drain [NODE...]",
 		Short: "Move all leadership off nodes or a rack",
-		Long: `Move all leadership off the nodes, which keep their replicas. A group moves once it has had its
+		Long: `Move all leadership off the nodes, which keep their replicas. A partition moves once it has had its
 leader for a minute. The nodes lead nothing until 'pacelog node undrain', also after a restart.`,
 		Example: "  pacelog node drain 4\n  pacelog node drain --rack rack-2 --wait 0",
 	}, func(s *session, selection api.NodeSelection) error {

@@ -41,10 +41,10 @@ func newProduceCommand() *cobra.Command {
 		Use:   "produce TOPIC [FILE]",
 		Short: "Append each line of a file or of standard input as a record",
 		Long: `Append each line of a file or of standard input as a record. Blank lines are skipped; line
-terminators and a byte order mark are not stored. Records with the same key go to the same group, in order.
+terminators and a byte order mark are not stored. Records with the same key go to the same partition, in order.
 
---format records reads the output of 'consume --json', and keeps each record's group, timestamp, key,
-value and headers. Create the topic with the group count of the original.
+--format records reads the output of 'consume --json', and keeps each record's partition, timestamp, key,
+value and headers. Create the topic with the partition count of the original.
 
 The first bad line ends the command: every line before it is written, and none from it on.`,
 		Example: `  echo hello | pacelog produce events
@@ -57,7 +57,7 @@ The first bad line ends the command: every line before it is written, and none f
 	flags.Var(options.format, "format", "jsonl refuses a line that is not one JSON value; records reads the output of 'consume --json'")
 	flags.StringVar(&options.keyField, "key-field", "", "take the key from this JSON `field` (a.b for a nested one); implies --format jsonl")
 	flags.StringVar(&options.key, "key", "", "`key` of every record")
-	flags.Int32Var(&options.group, "group", 0, "append to the group with this `number` (default: chosen by key)")
+	flags.Int32Var(&options.group, "group", 0, "append to the partition with this `number` (default: chosen by key)")
 	flags.IntVar(&options.firstLine, "from-line", 1, "skip the lines before this `number`")
 	command.MarkFlagsMutuallyExclusive("key", "key-field")
 	connection := addKafkaFlags(command)

@@ -60,7 +60,7 @@ func newRollingRestartCommand() *cobra.Command {
 		Short: "Patch and restart every node, rack by rack",
 		Long: `Patch and restart every node, rack by rack, without failing an append. For each rack, this drains
 its nodes, checks that they are safe to stop, runs --exec for each of them in parallel, and waits
-until they have restarted and are in step. A rack that holds a group's majority goes node by node.
+until they have restarted and are in step. A rack that holds a partition's majority goes node by node.
 Rebalancing is suspended meanwhile, and a second rolling restart is refused.
 
 --exec is run by sh on this machine with PACELOG_NODE_ID, PACELOG_NODE_HOST and PACELOG_RACK set.

@@ -44,13 +44,13 @@ type topicFlags struct {
 }
 
 func (f *topicFlags) register(command *cobra.Command) *cobra.Command {
-	command.Flags().Var((*decimalCount)(&f.groupCount), "groups", "`number` of groups (Kafka partitions)")
+	command.Flags().Var((*decimalCount)(&f.groupCount), "groups", "`number` of partitions")
 	return f.registerSettings(command)
 }
 
 func (f *topicFlags) registerSettings(command *cobra.Command) *cobra.Command {
 	flags := command.Flags()
-	flags.Var((*decimalCount)(&f.replicaCount), "replicas", "`number` of replicas per group: 3 or 5, or 1 on a single node")
+	flags.Var((*decimalCount)(&f.replicaCount), "replicas", "`number` of replicas per partition: 3 or 5, or 1 on a single node")
 	flags.StringVar(&f.policy, "policy", "", "cleanup `policy`: delete, compact or compact,delete")
 	flags.StringArrayVar(&f.assignments, "set", nil, "topic setting as `NAME=VALUE`, such as retention.ms=86400000; repeatable")
 	return command
@@ -83,11 +83,11 @@ func newTopicCreateCommand() *cobra.Command {
 	return flags.register(newAdminCommand(&cobra.Command{
 		Use:   "create TOPIC",
 		Short: "Create a topic",
-		Long: `Create a topic, by default with 1 group and 3 replicas. --policy is required, because each policy
+		Long: `Create a topic, by default with 1 partition and 3 replicas. --policy is required, because each policy
 discards history:
 
   delete   drops records older than retention.ms (7 days) or beyond retention.bytes (no limit)
-  compact  keeps the newest compaction.retain.bytes (2 GiB per group) whole, and of older
+  compact  keeps the newest compaction.retain.bytes (2 GiB per partition) whole, and of older
            records only the latest per key`,
 		Example: `  pacelog topic create events --policy delete --groups 6
   pacelog topic create telemetry --policy compact --groups 2000 --replicas 5
@@ -150,7 +150,7 @@ func newTopicDescribeCommand() *cobra.Command {
 	var showsAll bool
 	command := addWatchFlag(newAdminCommand(&cobra.Command{
 		Use:     "describe TOPIC",
-		Short:   "Show a topic's settings, history and groups",
+		Short:   "Show a topic's settings, history and partitions",
 		Example: "  pacelog topic describe telemetry\n  pacelog topic describe telemetry --all",
 	}, func(s *session, arguments []string) error {
 		_, err := show(s, func() (*api.TopicDetail, error) { return s.client.DescribeTopic(s.ctx, arguments[0]) },
@@ -160,7 +160,7 @@ func newTopicDescribeCommand() *cobra.Command {
 			})
 		return err
 	}))
-	command.Flags().BoolVar(&showsAll, "all", false, "show every group and every setting")
+	command.Flags().BoolVar(&showsAll, "all", false, "show every partition and every setting")
 	return command
 }
 
@@ -229,7 +229,7 @@ func newTopicAlterCommand() *cobra.Command {
 	var clearsAssignments bool
 	command := addForceFlag(flags.register(newAdminCommand(&cobra.Command{
 		Use:   "alter TOPIC",
-		Short: "Change a topic's settings, replica count or group count",
+		Short: "Change a topic's settings, replica count or partition count",
 		Example: `  pacelog topic alter telemetry --replicas 5
   pacelog topic alter events --set retention.ms=86400000
   pacelog topic alter events --unset retention.ms`,
@@ -276,7 +276,7 @@ func newTopicAlterCommand() *cobra.Command {
 		return s.printMessage(topic, "Altered topic %s.", summarizeTopic(topic))
 	})))
 	command.Flags().StringSliceVar(&unset, "unset", nil, "`names` of settings to return to their defaults")
-	command.Flags().BoolVar(&clearsAssignments, "clear-assignments", false, "return the groups that a Kafka tool has assigned to nodes to automatic placement")
+	command.Flags().BoolVar(&clearsAssignments, "clear-assignments", false, "return the partitions that a Kafka tool has assigned to nodes to automatic placement")
 	return command
 }
 
@@ -312,7 +312,7 @@ func newTopicCompactCommand() *cobra.Command {
 		}
 		return s.printMessage(result, "Compacting %s in the background; the newest %s of each stay whole.", formatCount(result.GroupCount, "group"), formatBytes(result.RetainBytes))
 	}))
-	command.Flags().Var(&retainSize, "retain", "newest part of each group that stays whole (default: compaction.retain.bytes)")
+	command.Flags().Var(&retainSize, "retain", "newest part of each partition that stays whole (default: compaction.retain.bytes)")
 	command.Flags().Lookup("retain").DefValue = "0"
 	return command
 }

@@ -52,24 +52,24 @@ var clusterOptions = []option[Settings]{
 	},
 	{
 		"producers.max.per.group", TypeInt, "100000",
-		"Producers that one group keeps in memory, at most 4,096; the rest are on disk.",
+		"Producers that one partition keeps in memory, at most 4,096; the rest are on disk.",
 		func(s *Settings, value string) error { return parseInteger(&s.MaxProducersPerGroup, value, 1, 200_000) },
 	},
 	{
 		producerExpirySetting, TypeDuration, "168h",
-		"Idle time after which a Kafka producer moves to disk. While its group's producers take more than 1 GiB, its state is dropped after this time, or after 48h if that is longer.",
+		"Idle time after which a Kafka producer moves to disk. While its partition's producers take more than 1 GiB, its state is dropped after this time, or after 48h if that is longer.",
 		func(s *Settings, value string) error {
 			return parseDuration(&s.ProducerExpiry, value, time.Second, false)
 		},
 	},
 	{
 		"producers.forget", TypeBoolean, "false",
-		"Lets a Kafka producer write although its group may have dropped its state, so that an old retry is written again. Otherwise it gets a final error.",
+		"Lets a Kafka producer write although its partition may have dropped its state, so that an old retry is written again. Otherwise it gets a final error.",
 		func(s *Settings, value string) error { return parseBoolean(&s.ForgetsProducers, value) },
 	},
 	{
 		namedProducerExpirySetting, TypeDuration, "0",
-		"Idle time after which a named HTTP producer is forgotten while its group's producers take more than 1 GiB, so that its old retries are written again; 0 means never.",
+		"Idle time after which a named HTTP producer is forgotten while its partition's producers take more than 1 GiB, so that its old retries are written again; 0 means never.",
 		func(s *Settings, value string) error {
 			return parseDuration(&s.NamedProducerExpiry, value, time.Second, true)
 		},
@@ -108,7 +108,7 @@ var clusterOptions = []option[Settings]{
 	// limit it with the create right (journal/kafka-admin.md).
 	{
 		CreatesTopicsSetting, TypeBoolean, "false",
-		"Lets a Kafka client with the create right create a missing topic by using it, with 1 group and the default settings.",
+		"Lets a Kafka client with the create right create a missing topic by using it, with 1 partition and the default settings.",
 		func(s *Settings, value string) error { return parseBoolean(&s.CreatesTopics, value) },
 	},
 	{

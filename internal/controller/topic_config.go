@@ -46,14 +46,14 @@ var effectiveTopicOptions = []option[TopicConfig]{
 	},
 	{
 		"retention.bytes", TypeLong, "-1",
-		"With the delete policy, the size per group above which the oldest records are deleted; -1 means no limit.",
+		"With the delete policy, the size per partition above which the oldest records are deleted; -1 means no limit.",
 		func(c *TopicConfig, value string) error {
 			return parseInteger(&c.RetentionBytes, value, -1, math.MaxInt64)
 		},
 	},
 	{
 		CompactionRetainBytesSetting, TypeLong, "2147483648",
-		"With the compact policy, the newest uncompressed bytes per group that are kept whole. Setting it on a new topic without a policy implies compact.",
+		"With the compact policy, the newest uncompressed bytes per partition that are kept whole. Setting it on a new topic without a policy implies compact.",
 		func(c *TopicConfig, value string) error {
 			return parseInteger(&c.CompactionRetainBytes, value, 0, math.MaxInt64)
 		},
@@ -107,7 +107,7 @@ var effectiveTopicOptions = []option[TopicConfig]{
 	},
 	{
 		LeaderRackSetting, TypeString, "",
-		"The rack that should lead the topic's groups, such as the site of its producers. A group moves to its replica there whenever that is fit to lead; one without such a replica is balanced as usual.",
+		"The rack that should lead the topic's partitions, such as the site of its producers. A partition moves to its replica there whenever that is fit to lead; one without such a replica is balanced as usual.",
 		func(_ *TopicConfig, value string) error { return CheckRackName(value) },
 	},
 	{

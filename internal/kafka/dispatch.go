@@ -37,7 +37,7 @@ type call struct {
 }
 
 // listAPIs returns what the server answers. Old minimum versions are there because librdkafka derives
-// features from them; docs/clients.md has the table.
+// features from them; docs/kafka-compatibility.md has the table.
 func listAPIs() map[int16]api {
 	const small, names, partitions = maxSmallRequestBytes, maxNameListBytes, maxPartitionListBytes
 	apis := map[int16]api{}

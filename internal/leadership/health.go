@@ -3,6 +3,7 @@
 package leadership
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"time"
@@ -62,7 +63,8 @@ type Health struct {
 	IsInElectionBackoff bool
 	// HeadroomAge is how long the node has been neither busy nor shedding.
 	HeadroomAge time.Duration
-	// Delay is the recent time that the node's disk and processor add to an append.
+	// Delay is the recent time that the node's disk and processor add to an append, and at least that of the fastest
+	// write since the node started. A node that starts with a slow disk therefore shows it before it has any load.
 	Delay time.Duration
 	// Pressure is the unflushed backlog as a share of its bound.
 	Pressure       float64
@@ -179,6 +181,7 @@ type Monitor struct {
 	slow, busy, shedding, queueing history
 	delay                          time.Duration
 	serviceTime                    time.Duration // of the disk; 0 before the first write
+	fastestWriteTime               time.Duration // like serviceTime, but never forgotten
 	isOverloaded                   bool
 	overloadMemoryEnd              time.Duration
 	queueingMemoryEnd              time.Duration
@@ -197,7 +200,11 @@ func (m *Monitor) ObserveDiskDelay(delay time.Duration) {
 	if m.serviceTime == 0 || delay < m.serviceTime {
 		m.serviceTime = delay
 	}
+	m.fastestWriteTime = min(cmp.Or(m.fastestWriteTime, delay), delay)
 }
+
+// GetDelay returns Health.Delay.
+func (m *Monitor) GetDelay() time.Duration { return max(m.delay, m.fastestWriteTime) }
 
 // ObserveLoopDelay records how late a timer ran.
 func (m *Monitor) ObserveLoopDelay(delay time.Duration) {
@@ -283,7 +290,7 @@ func (m *Monitor) UpdateHealth(now time.Duration, c Conditions) Health {
 		IsFailed: c.IsFailed, IsOverloaded: m.isOverloaded, IsShedding: isShedding, WasOverloaded: now < m.overloadMemoryEnd,
 		IsInElectionBackoff: m.IsActive(now) || c.IsCutOffFromQuorum, HeadroomAge: headroomAge,
 		IsQueueing: isQueueing, WasQueueing: m.queueing.countSamples() >= overloadExitCount,
-		Delay: m.delay, Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
+		Delay: m.GetDelay(), Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
 		MissShare: m.outcome.share.Total, UnfitShare: unfitShare, ClientMissBound: m.clientLosses.missBound,
 		RecentMissTime: m.recentMissTime,
 	}

@@ -65,6 +65,8 @@ type Group struct {
 	HasOtherMajority bool
 	// FullInStep is the part of InStep whose disk is full. Such a leader refuses appends, but serves reads and compacts.
 	FullInStep []ids.Node
+	// OutgoingInStep is the part of InStep that a move will remove. As a leader, it would delay that move by MinLeaderAge.
+	OutgoingInStep []ids.Node
 	// DistantInStep is the part of InStep whose round trip would delay each of its commits as a leader.
 	DistantInStep []ids.Node
 	// FasterLeaders are the voters that are shown to commit much sooner without this node; see LinkProber.
@@ -79,13 +81,17 @@ type Group struct {
 	// Alternatives are the voters that may have done better for some seconds; see Fallback.
 	Alternatives []ids.Node
 	// IsUnserved means that this node is overloaded, has appended nothing to the group for StallTimeout although clients
-	// try, and that the other nodes have a much faster majority. It moves to an alternative regardless of MayMove.
+	// try, and that the other nodes have a much faster majority. It moves to an alternative regardless of MayMove, so
+	// this is set only if the previous change was for a stopped or unreachable node, or by an operator.
 	IsUnserved bool
 }
 
-// getPreferenceRank is lower for a preferred node.
+// getPreferenceRank is lowest for a preferred node, and highest for an outgoing one.
 func (g *Group) getPreferenceRank(node ids.Node) int {
-	if slices.Contains(g.Preferred, node) {
+	switch {
+	case slices.Contains(g.OutgoingInStep, node):
+		return 2
+	case slices.Contains(g.Preferred, node):
 		return 0
 	}
 	return 1

@@ -42,10 +42,12 @@ type Load struct {
 	// Backlog is the deferred work as a share of the bound at which appends stop. Admission slows from BacklogThreshold.
 	Backlog float64
 	// RoundTrip is the typical one to a peer without queueing, or 0 without live traffic.
-	RoundTrip  time.Duration
-	Redundancy Redundancy
-	Commits    CommitCounts
-	Device     Device
+	RoundTrip time.Duration
+	// ClientBytes counts the records that the node has appended as a leader or served, and so has sent.
+	ClientBytes int64
+	Redundancy  Redundancy
+	Commits     CommitCounts
+	Device      Device
 }
 
 // CommitCounts classifies the appends that a node committed as their leader.

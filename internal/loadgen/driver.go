@@ -105,6 +105,10 @@ func (a *Append) CountRetry(cause string, isRefusal bool) {
 	}
 }
 
+// IsMergeable reports whether a driver may send this append in one batch with its predecessor. A preload, and a
+// workload with a batch size of its own, keep their batches.
+func (a *Append) IsMergeable() bool { return a.isMeasured && len(a.Records) == 1 }
+
 // CountMerge reports that the driver sent this append in one batch with its predecessor.
 func (a *Append) CountMerge() {
 	if a.isMeasured {

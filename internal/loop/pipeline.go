@@ -27,7 +27,9 @@ type pipeline struct {
 	meanReaderCount float64
 }
 
-func (p *pipeline) finishCycle() {
+// finishCycle starts no pipeline if processorCount, which is GOMAXPROCS, is 1. The thread in sleepUntilInput would keep the
+// only processor from the readers. See journal/small-nodes.md.
+func (p *pipeline) finishCycle(processorCount int) {
 	// The bound keeps one burst from starting the pipeline.
 	sample := min(p.readerCount, 4*pipelineStartReaderCount)
 	p.meanReaderCount += (float64(sample) - p.meanReaderCount) / meanCycleCount
@@ -36,7 +38,7 @@ func (p *pipeline) finishCycle() {
 	if p.isActive.Load() {
 		threshold = pipelineEndReaderCount
 	}
-	p.setActive(p.meanReaderCount >= threshold)
+	p.setActive(processorCount > 1 && p.meanReaderCount >= threshold)
 }
 
 // reset follows a batch that is not part of a cycle.

@@ -3,6 +3,7 @@ package loop
 import (
 	"io"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ func TestPipelineNeedsLastingLoad(t *testing.T) {
 	runCycles := func(cycleCount, readerCount int) bool {
 		for range cycleCount {
 			p.readerCount = readerCount
-			p.finishCycle()
+			p.finishCycle(2)
 		}
 		return p.isActive.Load()
 	}
@@ -26,8 +27,23 @@ func TestPipelineNeedsLastingLoad(t *testing.T) {
 	require.False(t, runCycles(20, 0))
 }
 
+func TestPipelineNeedsASecondProcessor(t *testing.T) {
+	var p pipeline
+	for _, processorCount := range []int{1, 2, 1} {
+		for range 100 {
+			p.readerCount = maxEventCount
+			p.finishCycle(processorCount)
+		}
+		require.Equal(t, processorCount > 1, p.isActive.Load(), "processorCount %d", processorCount)
+	}
+}
+
 // startPipelinedLoop returns a loop that is pipelined until isBusy is cleared.
 func startPipelinedLoop(t *testing.T, isBusy *atomic.Bool) *Realtime {
+	if runtime.GOMAXPROCS(0) == 1 {
+		runtime.GOMAXPROCS(2)
+		t.Cleanup(func() { runtime.GOMAXPROCS(1) })
+	}
 	l := startLoop(t)
 	isBusy.Store(true)
 	l.SetFlush(func() {

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -136,7 +137,7 @@ func (l *Realtime) runBatch() bool {
 	startTime := l.Now()
 	if l.isInputDue() {
 		l.inputTime, l.needsPoll = 0, true
-		l.pipeline.finishCycle()
+		l.pipeline.finishCycle(runtime.GOMAXPROCS(0))
 	}
 	l.signaledCount = 0
 	// Input stays in the sockets until the tasks of the last poll have run, so that timers do not wait behind more.

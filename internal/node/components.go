@@ -133,7 +133,7 @@ func (n *Node) connectComponents(config Config, environment Environment, disks *
 	})
 	n.rollback.Init(n.process, rollback.Dependencies{
 		FS: environment.FS, Directory: &n.directory, WAL: &n.wal, Peers: &n.peers, Calls: &n.calls, Groups: &n.groups,
-		Routes: &n.routes, Metadata: &n.metadata, Network: environment.Network,
+		Routes: &n.routes, Metadata: &n.metadata, Network: environment.Network, Health: &n.health,
 	})
 	n.stores.Init(n.process, stores.Dependencies{
 		Disks: disks, Schedulers: n.scheduler.ListSchedulers(),
@@ -151,7 +151,7 @@ func (n *Node) connectComponents(config Config, environment Environment, disks *
 	})
 	n.compactor.Init(n.process, compactor.Dependencies{
 		Scheduler: n.scheduler, Disk: &n.disk, Stores: &n.stores, Flusher: &n.flusher, Backfill: &n.backfill,
-		Health: &n.health, Peers: &n.peers, Deferral: &n.deferral,
+		Health: &n.health, Peers: &n.peers, Deferral: &n.deferral, CatchUp: n.catchUp,
 	})
 	n.costs = make([]diskcosts.Keeper, len(disks.Members))
 	for disk, scheduler := range n.scheduler.ListSchedulers() {

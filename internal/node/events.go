@@ -162,7 +162,13 @@ func (n events) HaltWithError(err error) {
 func (n events) ResetIncarnation(cause string) {
 	n.process.Logger.Error("this node's disk has lost confirmed writes", "cause", cause)
 	n.stopComponents()
-	n.directory.StoreResetCause(cause, n.requestRestart)
+	n.directory.StoreResetCause(cause, func(err error) {
+		if err == nil {
+			n.requestRestart(nil)
+			return
+		}
+		n.rollback.CreateResetMarker(func(markerErr error) { n.requestRestart(errors.Join(err, markerErr)) })
+	})
 }
 
 // FenceIncarnation is ResetIncarnation for a node that rejoins with lineage, and keeps its data for the operator.

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/batch"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/loop"
 	"pacelog/internal/storage/vfs/memfs"
@@ -110,5 +109,5 @@ func TestFollowerWithASaturatedDiskDelaysNoOtherGroup(t *testing.T) {
 	s, groups := newScenarioWithARackDown(t, 48)
 	slow := s.members[4]
 	slow.emulateDisk(1<<20, time.Millisecond)
-	expectedtest.RequireFailure(t, s.checkGroupsWithoutNode(groups, slow), "miss the latency target")
+	require.NoError(t, s.checkGroupsWithoutNode(groups, slow))
 }

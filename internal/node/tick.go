@@ -53,6 +53,7 @@ func (n *Node) tick() {
 		Budget: load.DivideTarget(latencyTarget), LoopDelay: lateness, QueueDelay: n.appends.GetQueueDelay(),
 		Backlog: n.health.GetHealth().Pressure, RoundTrip: n.catchUp.GetBaseRoundTrip(),
 		Redundancy: n.backfill.GetRedundancy(), Commits: n.admission.TakeCommitCounts(), Device: n.scheduler.GetDevice(),
+		ClientBytes: n.process.Counters.AppendBytes + n.process.Counters.ReadBytes,
 	}
 	n.admission.UpdateLimits()
 	n.scheduler.ObserveLoad(n.process.Load)

@@ -71,6 +71,8 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A wiped sole seed founds a second cluster](bug-second-cluster.md)
 - [A snapshot of a sole voter led before its witnesses had connected](bug-snapshot-of-sole-voter.md)
 - [A restored snapshot voted before a distant witness had connected](bug-snapshot-outruns-distant-witness.md)
+- [A restored snapshot on a full disk was accepted after 128 restarts](bug-rollback-accepted-after-128-restarts.md)
+- [A restored copy led a partition whose longest log had just been deleted](bug-copy-outvotes-deleted-replica.md)
 - [Intact volumes need a recovery after one start without them](bug-start-on-empty-mount-points.md)
 - [Balancing moved sole replicas onto an empty mount point](bug-sole-replicas-moved-to-empty-mount-point.md)
 - [The status was healthy while a recovered group still needed its source](bug-healthy-during-the-joint-change-after-a-recovery.md)
@@ -498,3 +500,4 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [Abandoned Produce requests delayed their own retries](bug-abandoned-produce-requests.md)
 - [An idle node discarded a Produce request that it had not delayed](bug-client-pause-counts-as-server-delay.md)
 - [A leader's message without a sender crashed a follower](bug-leader-message-without-sender.md)
+- [A returning node crashed near the end of its catch-up](bug-early-flush-indexes-past-its-replicas.md)

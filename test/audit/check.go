@@ -59,6 +59,14 @@ const (
 	promiseErasure       = "replaced values are erased by the deadline"
 	promiseBackup        = "a backup restores acknowledged appends"
 	promiseUpgrade       = "rollback until the upgrade is finalized"
+	promiseFetchSession  = "P3 fetch sessions reflect acknowledgements"
+	promiseLookup        = "a lookup returns the latest record"
+	promiseTransaction   = "a transaction is durable and atomic"
+	promiseIsolation     = "read_committed returns committed records"
+	promiseExactlyOnce   = "a transactional copy has each record once"
+	promiseFencing       = "an earlier transactional producer is fenced"
+	promiseDirectories   = "a missing or foreign directory is refused"
+	promiseDeletion      = "a deleted topic acknowledges no append"
 	promiseRecovery      = "the cluster recovers"
 )
 
@@ -103,6 +111,7 @@ func checkHistory(history *History) *verdict {
 	}
 	checkOffsets(v, history.OffsetOperations)
 	checkLeaderChanges(v, history)
+	checkTransactions(v, history)
 	for _, a := range history.Assertions {
 		v.require(a.Promise, a.Expected == a.Actual, "%v %s: expected %s, got %s", a.Time, a.Subject, a.Expected, a.Actual)
 	}

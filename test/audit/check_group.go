@@ -44,6 +44,7 @@ func checkGroup(v *verdict, history *History, group Group) map[string]int64 {
 	for _, read := range c.reads {
 		c.checkCoverage(read)
 	}
+	c.checkLookups(history.Lookups)
 	c.checkFinalScans()
 	c.checkRetentionByAge()
 	c.checkRetentionBySize()

@@ -44,6 +44,7 @@ func buildValidHistory() *History {
 			compactedScan: {Group: compactedGroup, Interval: late, IsFinal: true, Node: 1, Next: 3, LogEnd: 3, CompactionPoint: 3, Records: slices.Clone(keyed[1:])},
 			agedScan:      {Group: agedGroup, Interval: Interval{20, 16 * time.Second}, IsFinal: true, Node: 1, From: 1, Next: 1, LogStart: 1, LogEnd: 1},
 		},
+		Lookups: []Lookup{{compactedGroup, late, "k", nil}, {compactedGroup, late, "unique", new(keyed[1])}},
 		OffsetOperations: []OffsetOperation{
 			{Interval{1, 2}, "g", true, true, 7}, {Interval{3, 4}, "g", true, true, 8}, {Interval{5, 6}, "g", false, true, 8},
 		},
@@ -86,6 +87,8 @@ func TestAlteredHistoryFails(t *testing.T) {
 		{"compaction drops a latest record", promiseCompaction, func(h *History) { h.Reads[compactedScan].Records = h.Reads[compactedScan].Records[1:] }},
 		{"tombstone is purged early", promiseCompaction, func(h *History) { h.Reads[compactedScan].Records = h.Reads[compactedScan].Records[:1] }},
 		{"deleted value returns", promiseTombstones, func(h *History) { h.Reads[compactedScan].Records = h.Appends[3].Records[:2] }},
+		{"lookup returns a deleted value", promiseLookup, func(h *History) { h.Lookups[0].Record = &h.Appends[3].Records[0] }},
+		{"lookup misses a key", promiseLookup, func(h *History) { h.Lookups[1].Record = nil }},
 		{"committed offset is lost", promiseOffsets, func(h *History) { h.OffsetOperations[2].Value = 7 }},
 		{"consumer group misses records", promiseDelivery, func(h *History) { h.Reads[memberRead].Client = "other" }},
 		{"term has two leaders", promiseOneLeader, func(h *History) { h.Reads[localRead].IsLeader = true }},

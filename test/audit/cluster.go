@@ -39,7 +39,9 @@ type node struct {
 	advertisedHost string // Differs from host for a twin.
 	dataDirectory  string
 	rack           string
-	disk           *disk
+	disk           *disk   // Of dataDirectory.
+	extraDisks     []*disk // Each has a further data directory.
+	abandonedID    string  // The value of abandon-data-dir.
 	session        *httpSession
 	links          sync.Map // *link by destination *node.
 	isWiped        atomic.Bool
@@ -57,6 +59,17 @@ func (n *node) getAddress(port int) string { return fmt.Sprintf("%s:%d", n.host,
 
 func (n *node) getAdvertisedAddress(port int) string {
 	return fmt.Sprintf("%s:%d", n.advertisedHost, port+proxyPortOffset)
+}
+
+func (n *node) listDisks() []*disk { return append([]*disk{n.disk}, n.extraDisks...) }
+
+// listDataDirectories returns the directories in the order of listDisks.
+func (n *node) listDataDirectories() []string {
+	directories := []string{n.dataDirectory}
+	for _, d := range n.extraDisks {
+		directories = append(directories, filepath.Join(d.getMountPoint(), "data"))
+	}
+	return directories
 }
 
 func (n *node) isAnswering(path string) bool {
@@ -91,8 +104,13 @@ func startEmptyCluster(o options, history *History) *cluster {
 		host, disk := c.getHost(id), createDisk(filepath.Join(o.outputDirectory, fmt.Sprintf("disk-%d", id)))
 		n := &node{id: id, host: host, advertisedHost: host, disk: disk, dataDirectory: filepath.Join(disk.getMountPoint(), "data"),
 			rack: fmt.Sprint("rack-", 1+(id-1)%cmp.Or(o.rackCount, id)), session: c.newHTTPSession(auditLogin)}
-		mustSucceed(os.Mkdir(n.dataDirectory, 0o700))
-		mustSucceed(runCommand("sync", "-f", n.dataDirectory))
+		for index := 1; index < o.diskCount; index++ {
+			n.extraDisks = append(n.extraDisks, createDisk(fmt.Sprintf("%s-%d", disk.directory, index)))
+		}
+		for _, directory := range n.listDataDirectories() {
+			mustSucceed(os.Mkdir(directory, 0o700))
+			mustSucceed(runCommand("sync", "-f", directory))
+		}
 		setClockOffset(n, 0)
 		c.nodes = append(c.nodes, n)
 	}
@@ -120,7 +138,7 @@ func startCluster(o options, history *History) *cluster {
 	}
 	c.mustRunCLI(fmt.Sprintf("cluster config catchup.max.inflight.bytes=%d", inflightCapBytes))
 	for _, topic := range topics {
-		replicaCount := 3
+		replicaCount := o.replicaCount
 		if topic.hasFiveReplicas && o.nodeCount >= 5 {
 			replicaCount = 5
 		}
@@ -129,7 +147,9 @@ func startCluster(o options, history *History) *cluster {
 	return c
 }
 
-func (c *cluster) getHost(number int) string { return fmt.Sprintf("127.0.%d.%d", c.subnet, number) }
+func (c *cluster) getHost(number int) string {
+	return fmt.Sprintf("%s.%d.%d", c.network, c.subnet, number)
+}
 
 func (c *cluster) getLogPath(n *node) string {
 	return filepath.Join(c.outputDirectory, "node-"+n.host+".log")
@@ -143,9 +163,15 @@ func (c *cluster) startBinary(n *node, binary string, mayExit bool) {
 		seeds = append(seeds, seed.getAdvertisedAddress(peerPort))
 	}
 	command := exec.Command(binary, "serve", "--node-id", n.String(), "--rack", n.rack, "--memory-limit", strconv.Itoa(memoryLimitBytes),
-		"--data-dir", n.dataDirectory, "--seeds", strings.Join(seeds, ","), "--kafka-addr", n.getAddress(kafkaPort),
+		"--seeds", strings.Join(seeds, ","), "--kafka-addr", n.getAddress(kafkaPort),
 		"--peer-addr", n.getAddress(peerPort), "--advertise-peer-addr", n.getAdvertisedAddress(peerPort),
 		"--http-addr", n.getAddress(httpPort), "--advertise-http-addr", n.getAdvertisedAddress(httpPort))
+	for _, directory := range n.listDataDirectories() {
+		command.Args = append(command.Args, "--data-dir", directory)
+	}
+	if n.abandonedID != "" {
+		command.Args = append(command.Args, "--abandon-data-dir", n.abandonedID)
+	}
 	if c.usesTLS {
 		command.Args = append(command.Args, "--tls-dir", c.getCertificatePath("node-"+n.String()))
 	}
@@ -192,7 +218,9 @@ func (c *cluster) stopCluster() {
 		}
 	}
 	for _, n := range c.nodes {
-		n.disk.removeDisk()
+		for _, d := range n.listDisks() {
+			d.removeDisk()
+		}
 	}
 }
 

@@ -74,19 +74,30 @@ func cutPower(c *cluster, nodes ...*node) func() {
 	defer restoreSpeed()
 	return applyToEach(nodes, func(n *node) {
 		n.mayExit.Store(true)
-		n.disk.cutPower(func() { n.sendSignal(syscall.SIGKILL) })
+		cutDisks(n.listDisks(), func() { n.sendSignal(syscall.SIGKILL) })
 	}, func(n *node) {
 		<-n.exited
-		n.disk.restorePower()
+		for _, d := range n.listDisks() {
+			d.restorePower()
+		}
 		c.startNode(n)
 	})
+}
+
+// cutDisks cuts the power of all disks at one time, at which it calls killProcess.
+func cutDisks(disks []*disk, killProcess func()) {
+	if len(disks) == 0 {
+		killProcess()
+		return
+	}
+	disks[0].cutPower(func() { cutDisks(disks[1:], killProcess) })
 }
 
 // failWrites fails every write and then reboots the machine, as an operator would after the file system aborts.
 func failWrites(c *cluster, nodes ...*node) func() {
 	for _, n := range nodes {
 		n.mayExit.Store(true)
-		n.disk.failsIO.Store(true)
+		n.listDisks()[rand.N(1+len(n.extraDisks))].failsIO.Store(true)
 	}
 	return func() { cutPower(c, nodes...)() }
 }
@@ -121,7 +132,12 @@ func delayLinks(c *cluster, nodes ...*node) func() {
 }
 
 func setSyncDelay(nodes []*node, delay time.Duration) func() {
-	return applyToEach(nodes, func(n *node) { n.disk.syncDelay.Store(int64(delay)) }, func(n *node) { n.disk.syncDelay.Store(0) })
+	setDelay := func(n *node, delay time.Duration) {
+		for _, d := range n.listDisks() {
+			d.syncDelay.Store(int64(delay))
+		}
+	}
+	return applyToEach(nodes, func(n *node) { setDelay(n, delay) }, func(n *node) { setDelay(n, 0) })
 }
 
 func delaySyncs(_ *cluster, nodes ...*node) func() {
@@ -172,14 +188,18 @@ func (c *cluster) checkStartOnFullDisk(n *node) (isRunning bool) {
 	}
 	<-n.exited
 	n.isWiped.Store(true) // The next start initializes the directory.
-	messages, err := os.ReadFile(c.getLogPath(n))
-	mustSucceed(err)
-	lines := strings.Split(strings.TrimSpace(string(messages)), "\n")
-	lastLine := lines[len(lines)-1]
+	lastLine := c.readLastLogLine(n)
 	log.Printf("node %v exited: %s", n, lastLine)
 	c.history.addAssertion(promiseFullStart, fmt.Sprintf("exit code of node %v, and whether %q names the cause", n, lastLine),
 		[]any{1, true}, []any{n.exitCode, strings.Contains(lastLine, "no space left")})
 	return false
+}
+
+func (c *cluster) readLastLogLine(n *node) string {
+	messages, err := os.ReadFile(c.getLogPath(n))
+	mustSucceed(err)
+	lines := strings.Split(strings.TrimSpace(string(messages)), "\n")
+	return lines[len(lines)-1]
 }
 
 // The functions below destroy data, and need a stopped node.
@@ -187,8 +207,14 @@ func (c *cluster) checkStartOnFullDisk(n *node) (isRunning bool) {
 func wipeData(n *node) {
 	log.Printf("wipe %v", n)
 	n.isWiped.Store(true)
-	mustSucceed(runCommand("find", n.dataDirectory, "-mindepth", "1", "-delete"))
-	mustSucceed(runCommand("sync", "-f", n.dataDirectory))
+	for _, directory := range n.listDataDirectories() {
+		emptyDirectory(directory)
+	}
+}
+
+func emptyDirectory(directory string) {
+	mustSucceed(runCommand("find", directory, "-mindepth", "1", "-delete"))
+	mustSucceed(runCommand("sync", "-f", directory))
 }
 
 // copyData copies the data directory of a briefly paused or a stopped node to the new directory destination.

@@ -77,6 +77,22 @@ type Read struct {
 	Records         []Record
 }
 
+// Lookup is an answer to a request for the latest record of Key. Record is nil for unknown_key.
+type Lookup struct {
+	Group
+	Interval
+	Key    string
+	Record *Record
+}
+
+// Transaction is one transaction of a producer. Its Outcome is outcomeAcknowledged if its commit succeeded, and
+// outcomeUnwritten if its producer never requested a commit.
+type Transaction struct {
+	Interval
+	Outcome string
+	Appends []Append // One record each.
+}
+
 // OffsetOperation is a commit or a fetch of a consumer group's offset. One client commits increasing values.
 type OffsetOperation struct {
 	Interval
@@ -117,6 +133,9 @@ type History struct {
 	ConsumerGroups      []string // Each must receive all of consumerGroupTopic, in reads with its name as Client.
 	Appends             []Append
 	Reads               []Read
+	Lookups             []Lookup
+	Transactions        []Transaction
+	CommittedReads      []Read // Of the transactions' topics, with the isolation read_committed.
 	OffsetOperations    []OffsetOperation
 	Assertions          []Assertion
 	LeaderChanges       []LeaderChange

@@ -71,6 +71,7 @@ type httpResponse struct {
 	Node             int
 	Term             int64
 	Records          []jsonRecord
+	Record           *jsonRecord
 	Changes          []LeaderChange
 	IsDuplicate      bool  `json:"is_duplicate"`
 	IsLeader         bool  `json:"is_leader"`
@@ -79,6 +80,7 @@ type httpResponse struct {
 	LogStart         int64 `json:"log_start"`
 	LogEnd           int64 `json:"log_end"`
 	CompactionPoint  int64 `json:"compaction_point"`
+	StableEnd        int64 `json:"stable_end"`
 }
 
 func openRequest(ctx context.Context, n *node, path string, body []byte, header http.Header) (*http.Response, error) {
@@ -182,7 +184,7 @@ func (w *workload) runAnonymousProducer(client string, group Group) {
 	}
 }
 
-// runNamedProducer appends with retries, and exercises each row of the retry table in docs/clients.md.
+// runNamedProducer appends with retries, and exercises each row of the retry table in docs/http-api.md.
 func (w *workload) runNamedProducer(client string, group Group) {
 	var index, refusedIndex, epoch, sequence int64
 	for count := int64(0); sleepUnlessDone(w.writeContext, 50*time.Millisecond); count++ {

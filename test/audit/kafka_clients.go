@@ -26,17 +26,29 @@ func (c *cluster) newKafkaClient(extra ...kgo.Opt) *kgo.Client {
 	return c.newKafkaClientAs(auditLogin, extra...)
 }
 
-// newKafkaClientAs uses the tuned settings of docs/clients.md.
 func (c *cluster) newKafkaClientAs(user login, extra ...kgo.Opt) *kgo.Client {
-	return c.newDefaultKafkaClient(user, append([]kgo.Opt{
+	client, err := kgo.NewClient(c.listKafkaOptions(user, extra...)...)
+	mustSucceed(err)
+	return client
+}
+
+func (c *cluster) newDefaultKafkaClient(user login, extra ...kgo.Opt) *kgo.Client {
+	client, err := kgo.NewClient(c.listConnectionOptions(user, extra...)...)
+	mustSucceed(err)
+	return client
+}
+
+// listKafkaOptions adds the tuned settings of docs/clients.md.
+func (c *cluster) listKafkaOptions(user login, extra ...kgo.Opt) []kgo.Opt {
+	return c.listConnectionOptions(user, append([]kgo.Opt{
 		kgo.RecordPartitioner(kgo.ManualPartitioner()),
 		kgo.ProduceRequestTimeout(time.Second), kgo.RequestTimeoutOverhead(time.Second), kgo.FetchMaxWait(300 * time.Millisecond),
 		kgo.MetadataMinAge(100 * time.Millisecond), kgo.RetryBackoffFn(func(int) time.Duration { return 50 * time.Millisecond }),
 	}, extra...)...)
 }
 
-// newDefaultKafkaClient makes every node a seed, spares included.
-func (c *cluster) newDefaultKafkaClient(user login, extra ...kgo.Opt) *kgo.Client {
+// listConnectionOptions makes every node a seed, spares included.
+func (c *cluster) listConnectionOptions(user login, extra ...kgo.Opt) []kgo.Opt {
 	var seeds []string
 	for _, index := range rand.Perm(len(c.nodes)) {
 		seeds = append(seeds, c.nodes[index].getAddress(kafkaPort))
@@ -47,9 +59,7 @@ func (c *cluster) newDefaultKafkaClient(user login, extra ...kgo.Opt) *kgo.Clien
 			extra = append(extra, kgo.SASL(scram.Auth{User: user.name, Pass: user.password}.AsSha256Mechanism()))
 		}
 	}
-	client, err := kgo.NewClient(append([]kgo.Opt{kgo.SeedBrokers(seeds...)}, extra...)...)
-	mustSucceed(err)
-	return client
+	return append([]kgo.Opt{kgo.SeedBrokers(seeds...)}, extra...)
 }
 
 // sendAPIVersions opens a connection, and waits for the start of its first response.
@@ -114,7 +124,7 @@ func (w *workload) pollRecords(ctx context.Context, client *kgo.Client, name str
 		}
 		read := Read{Group: group, Interval: w.history.endInterval(start), Client: name, From: positions[group],
 			Next: partition.Records[len(partition.Records)-1].Offset + 1, LogEnd: -1, CompactionPoint: -1, Records: parseKafkaRecords(partition.Records)}
-		if name == franzConsumerGroup {
+		if name == franzConsumerGroup || name == serverAssignedConsumerGroup {
 			read.From = partition.Records[0].Offset // A rebalance moves the position.
 		}
 		positions[group] = read.Next
@@ -137,14 +147,22 @@ func (w *workload) runKafkaConsumer(rack string) {
 	}
 }
 
+func listMemberOptions(consumerGroup, topic string) []kgo.Opt {
+	return []kgo.Opt{kgo.ConsumeTopics(topic), kgo.ConsumerGroup(consumerGroup), kgo.SessionTimeout(6 * time.Second),
+		kgo.RebalanceTimeout(6 * time.Second), kgo.HeartbeatInterval(time.Second)}
+}
+
 // runGroupMember joins the consumer group repeatedly, so that members resume from committed offsets.
-func (w *workload) runGroupMember() {
+func (w *workload) runGroupMember(name string) {
 	for w.readContext.Err() == nil {
-		client := w.newKafkaClient(kgo.ConsumeTopics(consumerGroupTopic), kgo.ConsumerGroup(franzConsumerGroup), kgo.SessionTimeout(6*time.Second),
-			kgo.RebalanceTimeout(6*time.Second), kgo.HeartbeatInterval(time.Second), kgo.AutoCommitInterval(300*time.Millisecond))
+		options := append(listMemberOptions(name, consumerGroupTopic), kgo.AutoCommitInterval(300*time.Millisecond))
+		if name == serverAssignedConsumerGroup && rand.N(4) > 0 {
+			options = append(options, kgo.ServerSideBalancer())
+		}
+		client := w.newKafkaClient(options...)
 		ctx, cancel := context.WithTimeout(w.readContext, 10*time.Second+rand.N(30*time.Second))
 		for positions := map[Group]int64{}; sleepUnlessDone(ctx, 30*time.Millisecond); {
-			w.pollRecords(ctx, client, franzConsumerGroup, positions)
+			w.pollRecords(ctx, client, name, positions)
 		}
 		cancel()
 		client.Close()

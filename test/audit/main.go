@@ -22,9 +22,10 @@ import (
 
 type options struct {
 	binary, previousBinary, outputDirectory  string
-	javaClassPath                            string
+	javaClassPath, network                   string
+	diskCount, idleGroupCount, replicaCount  int
 	nodeCount, spareCount, rackCount, subnet int
-	usesTLS                                  bool
+	usesTLS, usesTransactions                bool
 }
 
 func main() {
@@ -37,7 +38,12 @@ func main() {
 	flag.IntVar(&o.rackCount, "racks", 0, "number of racks; 0 gives each node its own")
 	flag.BoolVar(&o.usesTLS, "tls", false, "use TLS and logins, and add clients that must be refused")
 	flag.StringVar(&o.javaClassPath, "java-classpath", "", "class path with Apache Kafka's client, which adds a Java producer and consumer group")
-	flag.IntVar(&o.subnet, "subnet", 77, "the nodes use the addresses 127.0.SUBNET.NODE")
+	flag.IntVar(&o.replicaCount, "replicas", 3, "replicas of the clients' topics; with 1, no repair can hide what a crash loses")
+	flag.IntVar(&o.diskCount, "disks", 1, "number of data directories of each node, each on its own disk")
+	flag.IntVar(&o.idleGroupCount, "idle-groups", 0, "number of further groups, at least 32, which get an append only every few seconds")
+	flag.BoolVar(&o.usesTransactions, "transactions", false, "add transactional producers, an exactly-once copy and their readers")
+	flag.StringVar(&o.network, "network", "127.0", "first two bytes of the nodes' addresses")
+	flag.IntVar(&o.subnet, "subnet", 77, "the nodes use the addresses NETWORK.SUBNET.NODE")
 	scenarioName := flag.String("scenario", "mixed", fmt.Sprint("one of ", slices.Sorted(maps.Keys(scenarios))))
 	duration := flag.Duration("duration", 2*time.Minute, "time after which no further round of faults starts")
 	historyPath := flag.String("check", "", "check this history.json.gz instead of running a scenario")
@@ -70,8 +76,11 @@ func recordHistory(o options, runScenario scenario, duration time.Duration) *His
 	history := &History{StartTime: time.Now()}
 	c := startCluster(o, history)
 	w := startWorkload(c)
+	finishIdleClients, finishTransactions := startIdleClients(c), startTransactionClients(c)
 	time.Sleep(5 * time.Second)
 	runScenario(c, time.Now().Add(duration))
+	finishIdleClients()
+	finishTransactions()
 	w.finishWorkload()
 	c.stopCluster()
 	mustSucceed(history.saveFile(filepath.Join(o.outputDirectory, "history.json.gz")))
@@ -90,6 +99,11 @@ func printSummary(history *History) {
 	for _, change := range history.LeaderChanges {
 		changeCounts[change.Reason]++
 	}
+	transactionCounts := map[string]int{}
+	for _, transaction := range history.Transactions {
+		transactionCounts[transaction.Outcome]++
+	}
+	fmt.Printf("faults: %d\ntransactions: %v\n", len(history.Faults), transactionCounts)
 	fmt.Printf("records sent: %v\nreads: %v\nleader changes: %v\n", recordCounts, readCounts, changeCounts)
 }
 

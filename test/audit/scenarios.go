@@ -36,6 +36,7 @@ var scenarios = map[string]scenario{
 	"long-outage":   repeatRound(isolateAllNodes),
 	"overload":      overloadCluster,
 
+	"moving-slow-disk": rotateSlowDisk,
 	"long-catch-up":    repeatRound(failDuringLongCatchUp),
 	"restore":          repeatRound(restoreWithoutWitness),
 	"restore-running":  repeatRound(restoreRunningCopy),
@@ -81,6 +82,14 @@ var scenarios = map[string]scenario{
 	"eviction":         repeatRound(evictProducers),
 	"clocks":           repeatRound(stepOneClock),
 	"load-moves":       repeatRound(moveByLoad),
+
+	"stale-leader":  repeatRound(isolateLeader),
+	"aged-syncs":    repeatRound(cutPowerDuringAgedSyncs),
+	"slow-follower": repeatRound(dependOnSlowFollower),
+	"directories":   repeatRound(loseOneDirectory),
+	"busy":          failBusyNodes,
+	"full-snapshot": repeatRound(restoreOntoFullDisk),
+	"undelete":      undeleteTopic,
 }
 
 func repeatRound(runRound func(*cluster)) scenario {
@@ -339,6 +348,57 @@ func overloadCluster(c *cluster, deadline time.Time) {
 	defer c.recordFault("overload", c.nodes)()
 	defer setSyncDelay(c.nodes, 150*time.Millisecond)()
 	c.history.addAssertion(promiseRecovery, "flood", nil, c.sendFlood(2000, time.Until(deadline)))
+}
+
+// rotateSlowDisk slows the disk of the next node every 12 s under a flood, so that each successor is soon overloaded too.
+func rotateSlowDisk(c *cluster, deadline time.Time) {
+	c.history.HasStrictLeadership = true
+	c.mustRunCLI("topic create " + floodTopic + " --groups 12 --policy delete --set retention.bytes=33554432")
+	defer c.recordFault("overload", c.nodes)()
+	floodResult := make(chan error, 1)
+	go func() { floodResult <- c.sendFlood(1500, time.Until(deadline)) }()
+	for round := 0; time.Now().Before(deadline); round++ {
+		undo := setSyncDelay([]*node{c.nodes[round%len(c.nodes)]}, 600*time.Millisecond)
+		time.Sleep(min(12*time.Second, time.Until(deadline)))
+		undo()
+	}
+	c.history.addAssertion(promiseRecovery, "flood", nil, <-floodResult)
+}
+
+// dependOnSlowFollower floods a cluster in which commits need a follower with a saturated disk, which then fails.
+func dependOnSlowFollower(c *cluster) {
+	_, _ = c.runCLI("topic create " + floodTopic + " --groups 3 --policy delete --set retention.bytes=33554432") // Exists from the second round on.
+	nodes := c.shuffleNodes()
+	restart, recordEnd := c.injectFault("kill", nodes[0]), c.recordFault("slow-disk", nodes[1])
+	nodes[1].disk.byteRate.Store(3 << 20)
+	var flood sync.WaitGroup
+	flood.Go(func() { log.Printf("flood: %v", c.sendFlood(500, 15*time.Second)) })
+	time.Sleep(8*time.Second + rand.N(5*time.Second))
+	undo := c.injectFault(pickCrashName(), nodes[1+rand.N(2)])
+	nodes[1].disk.byteRate.Store(0)
+	recordEnd()
+	restart()
+	time.Sleep(4 * time.Second)
+	undo()
+	flood.Wait()
+	c.waitUntilHealthy()
+}
+
+// failBusyNodes injects random faults beside so many small appends that the nodes run their shards on threads.
+func failBusyNodes(c *cluster, deadline time.Time) {
+	c.mustRunCLI("topic create " + floodTopic + " --groups 200 --policy delete --set retention.bytes=4194304")
+	var flood sync.WaitGroup
+	flood.Go(func() {
+		output, err := c.runCLI(fmt.Sprintf("bench %s --rate 20000 --duration %v --record-bytes 200 --producers 1000 --verify=false --tail-consumers 0",
+			floodTopic, time.Until(deadline)))
+		log.Printf("flood: %s %v", output, err) // Its appends may fail during the faults.
+	})
+	for time.Now().Before(deadline) {
+		time.Sleep(4 * time.Second)
+		log.Printf("seconds with shards on threads: %.2f", c.readMetrics("pacelog_loop_parallel_seconds_total"))
+		injectOverlappingFaults(c)
+	}
+	flood.Wait()
 }
 
 // sendFlood appends random records of 16 kB to floodTopic. They are not part of the history.

@@ -68,7 +68,7 @@ func (c *cluster) requireBackupEnds(directory string) {
 
 // checkRestore adds the records of every restored replica to the history, as reads of the original groups.
 func (c *cluster) checkRestore(directory string, backupTime time.Duration) {
-	o := options{binary: c.binary, nodeCount: c.nodeCount, subnet: c.subnet + restoredSubnetOffset, usesTLS: c.usesTLS,
+	o := options{binary: c.binary, network: c.network, replicaCount: c.replicaCount, nodeCount: c.nodeCount, subnet: c.subnet + restoredSubnetOffset, usesTLS: c.usesTLS,
 		outputDirectory: filepath.Join(c.outputDirectory, "restored")}
 	mustSucceed(os.Mkdir(o.outputDirectory, 0o755))
 	restored := startEmptyCluster(o, &History{StartTime: c.history.StartTime})

@@ -98,7 +98,7 @@ func (w *workload) sendInvalidKafkaRequests() {
 }
 
 // floodCompactedGroup appends faster than the disks can write and compact. The leader's uncompacted log must stay
-// within the bound of docs/operations.md, plus what its WAL may hold.
+// within the bound of docs/concepts.md, plus what its WAL may hold.
 func floodCompactedGroup(c *cluster, deadline time.Time) {
 	const retainedBytes = 16 << 20
 	const boundBytes = retainedBytes*5/4 + 128<<20 + memoryLimitBytes/4

@@ -186,7 +186,7 @@ func runTwins(c *cluster) {
 	c.waitUntilHealthy()
 }
 
-// recoverLostMajority follows "Lost majority" in docs/operations.md on three nodes. The survivor is part of every
+// recoverLostMajority follows "Lost majority" in docs/recovery.md on three nodes. The survivor is part of every
 // majority from the first failure on, so no acknowledged record may be lost.
 func recoverLostMajority(c *cluster) {
 	nodes := c.shuffleNodes()
@@ -292,6 +292,34 @@ func startOnFullDisk(c *cluster) {
 	})
 }
 
+// restoreOntoFullDisk rolls back the only follower that has acknowledged, and starts it on a full disk, where it
+// may be unable to store that a witness has contradicted it. That witness then restarts.
+func restoreOntoFullDisk(c *cluster) {
+	leader, follower, stale := c.pickReplicas()
+	restore := follower.disk.takeSnapshot()
+	time.Sleep(time.Second)
+	heal := c.injectFault("partition", stale)
+	time.Sleep(4 * time.Second)
+	restartStale := c.injectFault("kill", stale) // Discards the messages that the cut links hold.
+	restartLeader, restartFollower := c.injectFault("kill", leader), c.injectFault("kill", follower)
+	restore()
+	heal()
+	restartStale()
+	fillDisk(follower, 0)
+	for range 3 {
+		c.startBinary(follower, c.binary, true)
+		waitUntil(5*time.Second, func() bool { return follower.processID.Load() == 0 })
+		c.stopNode(follower, syscall.SIGKILL)
+		log.Print(c.readLastLogLine(follower))
+	}
+	c.injectFault("kill", stale)()
+	freeDisk(follower)
+	restartFollower()
+	time.Sleep(10 * time.Second)
+	restartLeader()
+	c.waitUntilHealthy()
+}
+
 // recoverGroups wipes the stopped nodes in lost, and recovers the metadata group and then all others.
 func (c *cluster) recoverGroups(survivor *node, lost []*node) {
 	defer c.recordFault("lost-majority", survivor)()
@@ -319,7 +347,7 @@ func (c *cluster) listTopicNames(serverFlag string) []string {
 	for _, topic := range topics {
 		names = append(names, topic.name)
 	}
-	for _, name := range []string{floodTopic, documentTopic, congestionTopic} {
+	for _, name := range append([]string{floodTopic, documentTopic, congestionTopic, idleTopic, "__transaction_state"}, transactionTopics...) {
 		if _, err := c.runCLI("topic describe " + name + serverFlag); err == nil {
 			names = append(names, name)
 		}

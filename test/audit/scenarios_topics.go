@@ -155,7 +155,7 @@ func extendRetention(c *cluster) {
 	c.mustRunCLI("topic alter --force " + truncatedTopic + " " + truncatedTopicRetention)
 }
 
-// freeFullDisks fills every disk with records, and then follows "A disk is filling" in docs/operations.md.
+// freeFullDisks fills every disk with records, and then follows "A disk is filling" in docs/troubleshooting.md.
 func freeFullDisks(c *cluster) {
 	c.mustRunCLI("topic create " + floodTopic + " --groups 3 --policy delete")
 	defer c.mustRunCLI("topic delete --force " + floodTopic)

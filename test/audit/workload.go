@@ -20,7 +20,12 @@ const (
 	franzConsumerGroup  = "franz-go-members"
 	saramaConsumerGroup = "sarama-members"
 	javaConsumerGroup   = "java-members"
+
+	// serverAssignedConsumerGroup has members of both protocols, so it migrates between them.
+	serverAssignedConsumerGroup = "server-assigned-members"
 )
+
+const maxConcurrentScans = 16
 
 // workload runs the clients, about 3,000 records/s in total.
 type workload struct {
@@ -79,6 +84,7 @@ func startWorkload(c *cluster) *workload {
 		w.readers.Go(func() { w.runMonitor(n) })
 	}
 	w.writers.Go(w.runCompactions)
+	w.writers.Go(w.runLookups)
 	w.history.ConsumerGroups = []string{franzConsumerGroup, saramaConsumerGroup}
 	w.writers.Go(func() { w.runSaramaProducer("sarama", Group{Topic: consumerGroupTopic}) })
 	w.readers.Go(w.runSaramaMember)
@@ -93,7 +99,14 @@ func startWorkload(c *cluster) *workload {
 	w.readers.Go(func() { w.runKcatConsumer(consumerGroupTopic) })
 	for _, rack := range []string{"", "rack-2"} {
 		w.readers.Go(func() { w.runKafkaConsumer(rack) })
-		w.readers.Go(w.runGroupMember)
+		w.readers.Go(func() { w.runGroupMember(franzConsumerGroup) })
+		if c.previousBinary == "" { // The consumer protocol needs cluster version 5.
+			w.readers.Go(func() { w.runGroupMember(serverAssignedConsumerGroup) })
+		}
+	}
+	if c.previousBinary == "" {
+		w.history.ConsumerGroups = append(w.history.ConsumerGroups, serverAssignedConsumerGroup)
+		w.mustRunCLI("cluster config group.consumer.session.timeout.ms=6000")
 	}
 	return w
 }
@@ -137,23 +150,38 @@ func (w *workload) scanReplicas() {
 	w.mustRunCLI("cluster config maintenance=true") // Replicas must not move during the scans.
 	defer w.mustRunCLI("cluster config --unset maintenance")
 	var scans sync.WaitGroup
+	semaphore := make(chan struct{}, maxConcurrentScans)
 	for _, group := range w.groups {
+		semaphore <- struct{}{}
 		scans.Go(func() {
-			var voters []int
-			waitUntil(recoveryTimeout, func() bool { // A move that has started still finishes.
-				description := w.describeGroup(group)
-				voters = description.Voters
-				return slices.Equal(slices.Sorted(slices.Values(voters)), slices.Sorted(slices.Values(description.TargetVoters)))
-			})
-			for _, id := range voters {
-				w.scanReplica(w.nodes[id-1], group)
+			defer func() { <-semaphore }()
+			for _, n := range w.listSettledVoters(group) {
+				w.scanReplica(n, group)
 			}
 		})
 	}
 	scans.Wait()
 }
 
+// listSettledVoters waits for a move of group that has started.
+func (c *cluster) listSettledVoters(group Group) (voters []*node) {
+	var description groupDescription
+	waitUntil(recoveryTimeout, func() bool {
+		description = c.describeGroup(group)
+		return slices.Equal(slices.Sorted(slices.Values(description.Voters)), slices.Sorted(slices.Values(description.TargetVoters)))
+	})
+	for _, id := range description.Voters {
+		voters = append(voters, c.nodes[id-1])
+	}
+	return voters
+}
+
 func (w *workload) hasConsumerGroupFinished(name string) bool {
+	return !slices.ContainsFunc(w.listUndeliveredGroups(name), func(group Group) bool { return group.Topic == consumerGroupTopic })
+}
+
+// listUndeliveredGroups returns the groups whose acknowledged end the client of that name has not reached.
+func (w *workload) listUndeliveredGroups(name string) []Group {
 	positions := map[Group]int64{}
 	w.history.mutex.Lock()
 	for _, read := range w.history.Reads {
@@ -162,12 +190,7 @@ func (w *workload) hasConsumerGroupFinished(name string) bool {
 		}
 	}
 	w.history.mutex.Unlock()
-	for _, group := range w.groups {
-		if group.Topic == consumerGroupTopic && positions[group] < w.getAcknowledgedEnd(group) {
-			return false
-		}
-	}
-	return true
+	return slices.DeleteFunc(slices.Clone(w.groups), func(group Group) bool { return positions[group] >= w.getAcknowledgedEnd(group) })
 }
 
 func (w *workload) addAppend(attempt Append) {

@@ -20,7 +20,7 @@ func NewCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(newRunCommand(), newRecordCommand(), newGenerateCommand(), newSurveyCommand(), &cobra.Command{
+	root.AddCommand(newRunCommand(), newRecordCommand(), newGenerateCommand(), newSurveyCommand(), newPlotCommand(), &cobra.Command{
 		Use:   "check SCENARIO...",
 		Short: "Validate scenario files without running them",
 		Args:  cobra.MinimumNArgs(1),

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"encoding/xml"
@@ -68,6 +69,15 @@ func TestRackRestartWithCompaction(t *testing.T) {
 	content, err = os.ReadFile(filepath.Join(directory, "plot.svg"))
 	require.NoError(t, err)
 	require.NoError(t, xml.Unmarshal(content, new(struct{})))
+
+	var image bytes.Buffer
+	command := NewCommand()
+	command.SetOut(&image)
+	command.SetArgs([]string{"plot", filepath.Join(directory, "report.json"), "--from", "1s", "--series", "all"})
+	require.NoError(t, command.Execute())
+	require.Contains(t, image.String(), ">all p50<")
+	require.Contains(t, image.String(), ">in step<")
+	require.NotContains(t, image.String(), affectedSelection)
 }
 
 func TestEveryFaultKeepsThePromises(t *testing.T) {

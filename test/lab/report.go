@@ -111,8 +111,12 @@ func (e *experiment) describeConditions() string {
 	if e.options.KernelBinary != "" {
 		enforcer = "shipped binary, kernel limits"
 	}
+	var totalRate float64
+	for _, workload := range s.Workloads {
+		totalRate += workload.Rate
+	}
 	text := fmt.Sprintf("%d nodes, %d racks, %d groups of %d replicas, %g appends/s of %s; %s: %s; %d host cores",
-		s.NodeCount, s.RackCount, s.GroupCount, s.ReplicaCount, s.Workloads[0].Rate, s.Workloads[0].Payload, enforcer, formatLimits(e.limits), runtime.NumCPU())
+		s.NodeCount, s.RackCount, s.GroupCount, s.ReplicaCount, totalRate, s.Workloads[0].Payload, enforcer, formatLimits(e.limits), runtime.NumCPU())
 	if len(s.Experiments) > 0 {
 		text += fmt.Sprint("; experiments ", s.Experiments)
 	}
@@ -181,5 +185,5 @@ func (r *Report) write(directory string) error {
 	return errors.Join(
 		os.WriteFile(filepath.Join(directory, "report.json"), encoded, 0o600),
 		os.WriteFile(filepath.Join(directory, "report.txt"), []byte(r.FormatTimeline()+"\n"+r.FormatSummary()), 0o600),
-		os.WriteFile(filepath.Join(directory, "plot.svg"), []byte(r.drawPlot()), 0o600))
+		os.WriteFile(filepath.Join(directory, "plot.svg"), []byte(r.drawPlot(0)), 0o600))
 }

@@ -34,7 +34,7 @@ func (p *process) checkReferences(report *node.Report) {
 	c.counts["report with references to the WAL"]++
 	files := p.disk.ListFiles()
 	for _, path := range paths {
-		isPresent := slices.ContainsFunc(files, func(file memfs.FileInfo) bool { return file.Path == path })
+		isPresent := slices.ContainsFunc(files, func(file memfs.FileInfo) bool { return getLogicalPath(file.Path) == path })
 		if !isPresent && !p.damage.incarnations[parseStore(path).incarnation] {
 			c.fail(checkDurability, "node %d refers to the missing file %s", p.config.ID, path)
 		}

@@ -57,3 +57,21 @@ func TestGroupsThatGetNoAppendStayIfAllNodesAreOverloaded(t *testing.T) {
 		}
 	})
 }
+
+// Each successor is overloaded 12 s later at most, and then admits no append either.
+func TestSlowDiskThatMovesBetweenNodesChangesNoLeaderTwiceInAMinute(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 3, 3, func(s *scenario) {
+		s.execute(controller.Command{CreateTopic: &controller.CreateTopic{Name: "more", GroupCount: 24, ReplicaCount: 3}})
+		s.scheduler.RunFor(5 * time.Second)
+		groups := s.catalog.Topics["more"].Groups
+		for round := range 4 {
+			slow := s.servers[round%len(s.servers)]
+			slow.extraDiskDelay = 600 * time.Millisecond
+			s.runLoad(12*time.Second, 500*time.Millisecond, 0, 30_000, groups...)
+			slow.extraDiskDelay = 0
+		}
+		s.requireMaxChangeCount(1, groups)
+		require.True(t, slices.ContainsFunc(groups, func(id ids.Group) bool { return len(s.listChangeReasons(id)) > 0 }))
+	})
+}

@@ -229,8 +229,7 @@ func (s *stream) takeBatch(now time.Time) *batch {
 	for _, request := range s.waiting[:min(len(s.waiting), s.client.driver.config.MaxMergeCount)] {
 		size += len(request.Records) * len(request.Records[0].Value)
 		if len(b.appends) > 0 {
-			// A workload with its own batch size keeps it.
-			if size > maxMergedBytes || len(request.Records) > 1 {
+			if size > maxMergedBytes || !request.IsMergeable() {
 				break
 			}
 			request.CountMerge()

@@ -117,7 +117,8 @@ func (s *Scheduler) getDeadline(g *group.Group) (deadline time.Duration, source 
 
 func (s *Scheduler) computeTotals(g *group.Group) group.IdleTotals {
 	totals := group.IdleTotals{
-		UnsyncedBytes: s.Flusher.CountUnsyncedBytes(g), ProducerBytes: g.GetProducerBytes(), ProducerTableBytes: g.GetProducerTableBytes(),
+		UnsyncedBytes: s.Flusher.CountUnsyncedBytes(g), RebaseBytes: s.Flusher.CountRebaseBytes(g),
+		ProducerBytes: g.GetProducerBytes(), ProducerTableBytes: g.GetProducerTableBytes(),
 	}
 	if g.LedTerm != 0 {
 		totals.LeaderCount, totals.LeaderByteRate = 1, int64(g.ByteRate.PerSecond)

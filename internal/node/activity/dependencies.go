@@ -62,6 +62,7 @@ type Groups interface {
 
 // Flusher is implemented by flush.Flusher.
 type Flusher interface {
+	CountRebaseBytes(g *group.Group) int64
 	CountUnsyncedBytes(g *group.Group) int64
 }
 

@@ -36,6 +36,7 @@ type groupState struct {
 	progressTime     time.Duration // when a ticket was last released, or the first was issued
 	// An overdue group admits nothing, and its tickets have left the window, so that it blocks no other group.
 	isOverdue bool
+	lagExpiry time.Duration // 0 unless isLagging
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)

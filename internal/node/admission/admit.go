@@ -30,7 +30,8 @@ func (c *Controller) CheckBounds(g *group.Group) Decision {
 		// One command runs at a time, and deleting a topic must work on a full disk.
 	case needsDisk && c.Disk.IsFull(), g.IsOutOfSpace():
 		return DiskFull
-	case needsDisk && !c.WAL.CanSaveEntries(), isMemoryFull, state.isOverdue, c.Compactor.IsAtLeaderBound(g), c.Retention.AwaitsTimeFloor(g):
+	case needsDisk && !c.WAL.CanSaveEntries(), isMemoryFull, state.isOverdue, c.isAtLaggingLimit(state),
+		c.Compactor.IsAtLeaderBound(g), c.Retention.AwaitsTimeFloor(g):
 		return Overloaded
 	}
 	return Granted
@@ -89,13 +90,19 @@ func (c *Controller) addTicketBytes(g *group.Group, size int) {
 	state := getState(g)
 	if state.isOverdue {
 		state.isOverdue = false
-		c.window.addBytes(c.Now(), state.ticketBytes)
+		c.addWindowBytes(state, state.ticketBytes)
 	}
 	if size < 0 || state.ticketBytes == 0 {
 		state.progressTime = c.Now()
 	}
 	state.ticketBytes += size
-	c.window.addBytes(c.Now(), size)
+	c.addWindowBytes(state, size)
+}
+
+func (c *Controller) addWindowBytes(state *groupState, size int) {
+	if c.window.addBytes(c.Now(), size); state.isLagging() {
+		c.window.laggingBytes += size
+	}
 }
 
 // MarkIfOverdue runs for each group in each tick.
@@ -104,8 +111,9 @@ func (c *Controller) MarkIfOverdue(g *group.Group) {
 	isWaiting := state.ticketBytes > 0 && !state.isOverdue && !c.Config.Experiments.DisableAdmission
 	if isWaiting && c.window.isOverdue(c.Now(), state.progressTime) {
 		state.isOverdue = true
-		c.window.addBytes(c.Now(), -state.ticketBytes)
+		c.addWindowBytes(state, -state.ticketBytes)
 	}
+	c.updateLag(state)
 }
 
 // CountUncommittedBytes replaces the charges of IssueTicket by what is still uncommitted.

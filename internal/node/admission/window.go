@@ -24,6 +24,7 @@ type window struct {
 	budget        load.Budget
 	baseBytes     int // baseWindowBytes, unless memory is too small for that
 	inflightBytes int
+	laggingBytes  int // the part of inflightBytes whose groups lag
 	usage         resourceUsage
 	device        load.Device
 	roundTrip     time.Duration
@@ -112,7 +113,8 @@ func (w *window) getSplitDelay(now time.Duration) time.Duration {
 // requestRoom implements Controller.RequestRoom.
 func (w *window) requestRoom(now time.Duration, size int) (hasRoom bool, retryDelay time.Duration) {
 	w.pacer.refillTokens(now, size)
-	if w.inflightBytes >= max(w.getLimit(), w.getPauseLimit(now), w.getIdleLimit(now)) || !w.base.allowsAppend(now, w.inflightBytes, size, w.baseBytes/4) {
+	isFull := w.getCountedBytes() >= max(w.getLimit(), w.getPauseLimit(now), w.getIdleLimit(now))
+	if isFull || !w.base.allowsAppend(now, w.inflightBytes-w.laggingBytes, size, w.baseBytes/4) {
 		w.step.recordFullWindow(now, now-w.progressTime >= w.budget.Commit)
 		return false, max(0, w.base.probeEnd-now)
 	}
@@ -124,7 +126,7 @@ func (w *window) requestRoom(now time.Duration, size int) (hasRoom bool, retryDe
 
 // hasOvertakingRoom gives the appends that pass the queue a second window, beyond the batch that filled the first.
 func (w *window) hasOvertakingRoom() bool {
-	return w.inflightBytes < 2*w.getLimit()+w.drain.getLargestBytes()
+	return w.getCountedBytes() < 2*w.getLimit()+w.drain.getLargestBytes()
 }
 
 func (w *window) getOverdueAge() time.Duration {
@@ -135,7 +137,12 @@ func (w *window) getOverdueAge() time.Duration {
 // later appends have committed, or none does.
 func (w *window) isOverdue(now, groupProgressTime time.Duration) bool {
 	age := w.getOverdueAge()
-	return now-groupProgressTime > age && (w.committedAdmissionTime > groupProgressTime+age/2 || now-w.progressTime > age)
+	return now-groupProgressTime > age && (w.isOvertaken(groupProgressTime) || now-w.progressTime > age)
+}
+
+// isOvertaken reports that an append has committed that was admitted long after groupProgressTime.
+func (w *window) isOvertaken(groupProgressTime time.Duration) bool {
+	return w.committedAdmissionTime > groupProgressTime+w.getOverdueAge()/2
 }
 
 // addBytes takes a negative size for bytes that leave the window.

@@ -20,6 +20,7 @@ type Coordinator struct {
 	isBypassAllowed bool
 	bypassStartTime time.Duration
 	hasRoomForAll   bool // see releasePlan
+	releasingCount  int  // likewise
 }
 
 // Init must precede any other call.
@@ -29,6 +30,9 @@ func (c *Coordinator) Init(context *process.Context, dependencies Dependencies) 
 
 // GetRedundancy returns load.Load.Redundancy.
 func (c *Coordinator) GetRedundancy() load.Redundancy { return c.redundancy }
+
+// IsEndingBypass reports that replicas which have left the bypass of the WAL wait for a sync to be in step.
+func (c *Coordinator) IsEndingBypass() bool { return c.releasingCount > 0 }
 
 // groupState is this package's state for one replica.
 type groupState struct {

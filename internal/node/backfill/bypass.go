@@ -55,6 +55,7 @@ func (c *Coordinator) tickBypass() {
 			promptRate += g.ByteRate.PerSecond
 		}
 	}
+	c.releasingCount = plan.releasingCount
 	switch {
 	case !isFillingGaps || slices.ContainsFunc(groups, c.IsPartOfEveryQuorum):
 		c.redundancy, blockedPressure = load.Needed, 0
@@ -73,19 +74,30 @@ func (c *Coordinator) tickBypass() {
 // step only once all are written, and the disk may be waiting for the sources until then.
 func (c *Coordinator) flushSkippedBatches(maxBytes int64) {
 	var candidates []*group.Group
-	var totalBytes int64
 	for _, g := range c.Groups.ListActiveGroups() {
 		if g.IsBypassingWAL() && g.GetUnflushedBytes() >= minEarlyFlushBytes {
-			candidates, totalBytes = append(candidates, g), totalBytes+int64(g.GetUnflushedBytes())
+			candidates = append(candidates, g)
 		}
+	}
+	flushLargest(candidates, maxBytes, c.Flusher.FlushEverything)
+}
+
+// flushLargest selects before it calls flush, because one replica's flush also starts the queued writes of others.
+func flushLargest[R interface{ GetUnflushedBytes() int }](replicas []R, maxBytes int64, flush func(R)) {
+	var totalBytes int64
+	for _, replica := range replicas {
+		totalBytes += int64(replica.GetUnflushedBytes())
 	}
 	if totalBytes <= maxBytes {
 		return
 	}
-	slices.SortStableFunc(candidates, func(a, b *group.Group) int { return b.GetUnflushedBytes() - a.GetUnflushedBytes() })
-	for index := 0; totalBytes > maxBytes; index++ {
-		totalBytes -= int64(candidates[index].GetUnflushedBytes())
-		c.Flusher.FlushEverything(candidates[index])
+	slices.SortStableFunc(replicas, func(a, b R) int { return b.GetUnflushedBytes() - a.GetUnflushedBytes() })
+	selectedCount := 0
+	for ; selectedCount < len(replicas) && totalBytes > maxBytes; selectedCount++ {
+		totalBytes -= int64(replicas[selectedCount].GetUnflushedBytes())
+	}
+	for _, replica := range replicas[:selectedCount] {
+		flush(replica)
 	}
 }
 

@@ -1,6 +1,8 @@
 package backfill
 
 import (
+	"time"
+
 	"pacelog/internal/catchup"
 	"pacelog/internal/ids"
 	"pacelog/internal/load"
@@ -33,6 +35,7 @@ type CatchUp interface {
 	GetMovingBytes() int64
 	GetProgress(group ids.Group) *catchup.Progress
 	GetReceiveRate() float64
+	GetWriteDelay() time.Duration
 	HandleTick(current load.Load)
 	IsReceiving() bool
 }

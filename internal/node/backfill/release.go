@@ -39,7 +39,8 @@ func (c *Coordinator) planRelease(groups []*group.Group) (plan releasePlan) {
 		}
 	}
 	walRate := -1.0
-	if c.isBypassAllowed && c.Now()-c.bypassStartTime >= minBypassTime {
+	// Without WAL writes no stall reveals a throttle, so the measured bandwidth may be that of the device behind it.
+	if c.isBypassAllowed && c.Now()-c.bypassStartTime >= minBypassTime && c.CatchUp.GetWriteDelay() < c.Load.Budget.Target {
 		walRate = usableDiskShare*c.Load.Device.BytesPerSecond - backfillGrowthFactor*c.CatchUp.GetReceiveRate() - liveRateFactor*totalRate
 	}
 	// Each change costs every replica a sync, so the thresholds differ.

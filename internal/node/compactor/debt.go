@@ -14,6 +14,9 @@ const (
 	passSnapshotFactor = 16
 	// At urgentDebt, the I/O scheduler gives compaction as much as the flush.
 	urgentDebt = 0.5
+	// Below maxSourceDebt, a source postpones passes while receivers wait for its disk. Even at a low weight, each step delays
+	// the serial reads at the end of a gap, and the sync before a pass drops the batches that are sent from memory.
+	maxSourceDebt = 0.15
 	// overloadPressure is between the backlogs that admission holds in a flood and in a common overload.
 	overloadPressure  = 0.4
 	overloadStepCount = 2
@@ -76,11 +79,21 @@ func (c *Runner) updateDebt(g *group.Group) (debt float64, isPostponed bool) {
 	debt = c.getDebtAfterReading(g, state.passRawBytes)
 	state.hasCatchUpDebt = isCatchingUp || state.hasCatchUpDebt && c.getDebtAfterReading(g, 0) > urgentDebt
 	if !isCatchingUp && len(g.GetGaps()) == 0 {
-		return min(debt, c.GetCompactionDebt(g)), false
+		debt = min(debt, c.GetCompactionDebt(g))
+		return debt, debt < maxSourceDebt && c.isBackfillWaiting() && c.canPostponePass(g)
 	}
 	debt = min(c.GetCompactionPressure(g), 2*c.getCatchUpBoundShare(g)-1)
-	return debt, isCatchingUp && debt <= 0 && g.Config.MaxCompactionLagMillis == 0 && c.Scheduler.IsClassActive(iosched.BackfillWrite) &&
-		c.Disk.GetFreeBytes() > postponementReserveFactor*c.Disk.GetReserveBytes()
+	return debt, isCatchingUp && debt <= 0 && (c.Scheduler.IsClassActive(iosched.BackfillWrite) || c.Backfill.IsEndingBypass()) &&
+		c.canPostponePass(g)
+}
+
+// isBackfillWaiting is false while the reads make no progress, because a hung one gains nothing from the disk's time.
+func (c *Runner) isBackfillWaiting() bool {
+	return c.CatchUp.CountWaitingReceivers() > 0 && c.Scheduler.IsClassActive(iosched.BackfillRead) && !c.Scheduler.HasHungRead()
+}
+
+func (c *Runner) canPostponePass(g *group.Group) bool {
+	return g.Config.MaxCompactionLagMillis == 0 && c.Disk.GetFreeBytes() > postponementReserveFactor*c.Disk.GetReserveBytes()
 }
 
 // getDebtAfterReading credits a short pass with the rawBytes that it has read, so that it runs at a steady rate.

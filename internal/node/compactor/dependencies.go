@@ -18,6 +18,7 @@ type Dependencies struct {
 	Stores    Stores
 	Flusher   Flusher
 	Backfill  Backfill
+	CatchUp   CatchUp
 	Health    Health
 }
 
@@ -59,7 +60,13 @@ type Flusher interface {
 
 // Backfill is implemented by backfill.Coordinator.
 type Backfill interface {
+	IsEndingBypass() bool
 	IsPartOfEveryQuorum(g *group.Group) bool
+}
+
+// CatchUp is implemented by catchup.Engine.
+type CatchUp interface {
+	CountWaitingReceivers() int
 }
 
 // Health is implemented by health.Monitor.

@@ -75,7 +75,9 @@ func (p *policy) addSample(now time.Duration, current sample) {
 	}
 	// A flush that compresses well takes little of the disk, and saves space and backfill bytes at once.
 	isFlushCostly := 2*p.incompressibleRate.PerSecond > p.flushRate.PerSecond && demand >= minStartDemand
-	p.isServingBackfill = current.isBackfillWaiting && (p.isServingBackfill || isFlushCostly)
+	// A waiting backfill gains the flush's disk time also if that saves only the batch headers of small records.
+	isFlushLarge := 2*p.flushRate.PerSecond > p.walRate.PerSecond && demand >= minStartDemand
+	p.isServingBackfill = current.isBackfillWaiting && (p.isServingBackfill || isFlushCostly || isFlushLarge)
 	switch calmTime := now - p.backlogTime; {
 	case !p.isDeferring:
 		if current.hasBacklog && isFlushCostly {

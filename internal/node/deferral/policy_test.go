@@ -128,3 +128,16 @@ func TestBriefPeakOfTheMeasuredBandwidthEndsNoDeferral(t *testing.T) {
 	m.addSample(m.now, peak)
 	require.Zero(t, m.runLoad(53, time.Minute))
 }
+
+func TestBackfillDefersAFlushThatSavesLessThanHalf(t *testing.T) {
+	for flushBytes, isExpected := range map[int64]bool{2.1e6: true, 1e6: false} {
+		var p policy
+		current := sample{diskBytesPerSecond: 100e6, walBusyShare: 0.5, isBackfillWaiting: true}
+		for now := sampleInterval; now < 5*time.Second; now += sampleInterval {
+			current.walBytes, current.flush.TotalBytes = current.walBytes+3e6, current.flush.TotalBytes+flushBytes
+			p.addSample(now, current)
+		}
+		require.Equal(t, isExpected, p.isServingBackfill, "%d of 3,000,000 bytes", flushBytes)
+		require.False(t, p.isDeferring)
+	}
+}

@@ -22,6 +22,7 @@ type Flusher struct {
 	writtenCount int
 	batches      syncBatches
 	queuedBytes  int // ready to be written, as of the last tick
+	copiedBytes  int // forward in the WAL, in this tick
 	unsynced     unsyncedMemory
 	cache        syncedCache
 	syncWaiting  []*group.Group // for one of the maxSyncCount slots

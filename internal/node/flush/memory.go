@@ -10,7 +10,8 @@ import (
 // unsyncedMemory adds up, in each tick, the committed batches that must stay in memory until a sync. The WAL's size
 // does not bound them closely, because it holds entries compressed.
 type unsyncedMemory struct {
-	totalBytes int64
+	totalBytes  int64
+	rebaseBytes int64
 	// candidates have such batches and no sync in progress. candidateBytes is their part of totalBytes, and that of
 	// the idle replicas.
 	candidates     []syncCandidate
@@ -35,10 +36,20 @@ func (q *Flusher) CountUnsyncedBytes(g *group.Group) int64 {
 	return min(int64(g.GetRecentBytes()-g.GetOptionalBytes()), g.GetAppliedBytes()-getState(g).syncedBytes)
 }
 
+// GetRebaseBytes returns the sum of CountRebaseBytes, as of the last tick.
+func (q *Flusher) GetRebaseBytes() int64 { return q.unsynced.rebaseBytes }
+
+// CountRebaseBytes returns the least that the replica's next base costs beyond its state. It copies up to Limits.CopyBytes of
+// unsynced batches. More of them need a sync, whose fixed cost is at least as high.
+func (q *Flusher) CountRebaseBytes(g *group.Group) int64 {
+	return min(q.CountUnsyncedBytes(g), int64(q.Limits.CopyBytes))
+}
+
 func (q *Flusher) countUnsyncedMemory(g *group.Group) {
 	f, m := getState(g), &q.unsynced
 	size := q.CountUnsyncedBytes(g)
 	m.totalBytes += size
+	m.rebaseBytes += min(size, int64(q.Limits.CopyBytes))
 	q.cache.addGroup(g, int64(g.GetRecentBytes()-g.GetOptionalBytes())-size)
 	if size > 0 && !f.needsSync && !f.isSyncQueued {
 		m.candidates = append(m.candidates, syncCandidate{g, size, float64(size) * (q.Now() - f.syncTime).Seconds()})

@@ -25,23 +25,22 @@ func (o *Output) addWrite(added *segmentWrite) {
 		size = int64(added.rawBytes)
 	}
 	o.TotalBytes += size
-	if added.hasReferences || added.isIncompressible() {
+	if added.hasReferences || 4*size >= 3*added.countRawBlockBytes() {
 		o.IncompressibleBytes += size
 	}
 }
 
-func (p *segmentWrite) isIncompressible() bool {
-	rawBytes := 0
+func (p *segmentWrite) countRawBlockBytes() (size int64) {
 	for index := range p.blocks {
-		rawBytes += p.blocks[index].RawBytes
+		size += int64(p.blocks[index].RawBytes)
 	}
-	return 4*p.countEncodedBytes() >= 3*int64(rawBytes)
+	return size
 }
 
 // isWorthDeferring reports that the write should become references if a deferral starts while it waits. The writes that
 // a congested disk has queued would otherwise congest it for most of another second.
 func (p *segmentWrite) isWorthDeferring() bool {
-	return p.predatesDeferral && !p.hasReferences && p.isIncompressible()
+	return p.predatesDeferral && !p.hasReferences && 2*p.countEncodedBytes() > p.countRawBlockBytes()
 }
 
 // GetOutput returns the current counts.

@@ -8,6 +8,9 @@ import (
 // maxSyncCount bounds the replicas that write their batches for a sync at the same time.
 const maxSyncCount = 16
 
+// copyPressureFactor times the node's pressure is the multiple of the disk's budget that copies may take in addition.
+const copyPressureFactor = 8
+
 func (q *Flusher) hasSyncSlot() bool {
 	return q.syncCount-q.writtenCount < q.scaleFlushSlots(maxSyncCount) && q.writtenCount < 2*maxBatchStoreCount
 }
@@ -25,6 +28,22 @@ func (q *Flusher) admitBase(g *group.Group) bool {
 		q.blockedPinExpiry = q.Now() + 4*process.TickInterval
 	}
 	return hasRoom
+}
+
+// hasRoomForCopy spreads the copies of many quiet replicas over several ticks. Their pins become old at about the same
+// time, and appends would wait for one long WAL write. The limit is half of the WAL's bytes plus the disk's budget.
+func (q *Flusher) hasRoomForCopy() bool {
+	diskBytes := q.Load.Device.BytesPerSecond * q.Load.Budget.Disk.Seconds() * (1 + copyPressureFactor*q.Health.GetHealth().Pressure)
+	return float64(q.copiedBytes) <= diskBytes+q.WAL.GetRate()*process.TickInterval.Seconds()/2 || q.Disk.IsFull()
+}
+
+// copyForward releases the replica's earlier WAL records by a base that contains its unsynced batches.
+func (q *Flusher) copyForward(g *group.Group) {
+	openBytes := q.WAL.GetOpenBytes()
+	g.TrimRecent(g.GetState().NextOffset)
+	g.DetachRecent()
+	g.SaveBase()
+	q.copiedBytes += q.WAL.GetOpenBytes() - openBytes
 }
 
 // SyncEverything makes all committed batches durable in the store soon, and then releases the WAL.

@@ -79,10 +79,12 @@ type groupState struct {
 
 // ResetFlushBacklog precedes the calls of TickFlush for all active replicas, which add up queuedBytes and unsynced.
 func (q *Flusher) ResetFlushBacklog() {
-	idleBytes := q.Groups.GetIdleTotals().UnsyncedBytes
+	idle := q.Groups.GetIdleTotals()
 	q.queuedBytes, q.unsynced = 0, unsyncedMemory{
-		totalBytes: idleBytes, candidateBytes: idleBytes, quietBytes: idleBytes, candidates: q.unsynced.candidates[:0],
+		totalBytes: idle.UnsyncedBytes, candidateBytes: idle.UnsyncedBytes, quietBytes: idle.UnsyncedBytes, rebaseBytes: idle.RebaseBytes,
+		candidates: q.unsynced.candidates[:0],
 	}
+	q.copiedBytes = 0
 	locator := q.WAL.GetLocator()
 	q.hasRetainedFiles.Store(q.WAL.IsRetaining() && len(locator.GetFiles().Numbers) > 0)
 }
@@ -117,10 +119,8 @@ func (q *Flusher) TickFlush(g *group.Group) {
 	case f.needsSync:
 		q.ScheduleFlush(g)
 	case isPinOld && g.CountUnsyncedBytes(maxCopyBytes) <= maxCopyBytes:
-		if g.Pin.Sequence <= q.WAL.GetSyncedSequence() && q.admitBase(g) {
-			g.TrimRecent(g.GetState().NextOffset)
-			g.DetachRecent()
-			g.SaveBase()
+		if g.Pin.Sequence <= q.WAL.GetSyncedSequence() && q.hasRoomForCopy() && q.admitBase(g) {
+			q.copyForward(g)
 		}
 	case isPinOld || f.isSnapshotDue || q.isAgedSyncDue(g):
 		q.SyncEverything(g)

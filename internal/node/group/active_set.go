@@ -27,6 +27,7 @@ type IdleTotals struct {
 	LeaderCount        int
 	LeaderByteRate     int64
 	UnsyncedBytes      int64
+	RebaseBytes        int64
 	ProducerBytes      int
 	ProducerTableBytes int
 }
@@ -36,6 +37,7 @@ func (t *IdleTotals) Add(other IdleTotals, sign int) {
 	t.LeaderCount += sign * other.LeaderCount
 	t.LeaderByteRate += int64(sign) * other.LeaderByteRate
 	t.UnsyncedBytes += int64(sign) * other.UnsyncedBytes
+	t.RebaseBytes += int64(sign) * other.RebaseBytes
 	t.ProducerBytes += sign * other.ProducerBytes
 	t.ProducerTableBytes += sign * other.ProducerTableBytes
 }

@@ -177,7 +177,10 @@ func (m *Monitor) ObserveLoopDelay(lateness time.Duration) {
 	m.monitor.ObserveLoopWait(m.Now(), lateness, m.Metadata.GetCatalog().Settings.LatencyTarget)
 }
 
-func (m *Monitor) ObserveDiskDelay(duration time.Duration) { m.monitor.ObserveDiskDelay(duration) }
+func (m *Monitor) ObserveDiskDelay(duration time.Duration) {
+	m.monitor.ObserveDiskDelay(duration)
+	m.health.Delay = m.monitor.GetDelay() // the first heartbeats follow the first write, before the next UpdateHealth
+}
 
 // GetTimeoutExtension returns how much longer timeouts are because the processors are starved.
 func (m *Monitor) GetTimeoutExtension() time.Duration { return m.monitor.GetTimeoutExtension() }

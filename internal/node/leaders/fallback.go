@@ -49,10 +49,15 @@ func (s *Supervisor) findAlternatives(g *group.Group, described *leadership.Grou
 	return state.ObserveCandidates(s.Now(), candidates, proven)
 }
 
+// externalChangeReasons are the leader changes that no measurement of a node has caused. After any other, a further
+// change within leadership.MinLeaderAge would let a fault that moves between nodes pass the group around.
+var externalChangeReasons = []string{raft.ReasonNoLeader, raft.ReasonLeaderLost, leadership.ReasonShutdown, leadership.ReasonOperator}
+
 // isUnserved implements leadership.Group.IsUnserved. It follows findAlternatives.
 func (s *Supervisor) isUnserved(g *group.Group) bool {
 	self := s.Health.GetHealth()
-	if !self.IsOverloaded || s.Now()-getState(g).fallback.servedTime < leadership.StallTimeout {
+	if !self.IsOverloaded || s.Now()-getState(g).fallback.servedTime < leadership.StallTimeout ||
+		!slices.Contains(externalChangeReasons, g.GetElectionCause().Reason) {
 		return false
 	}
 	return g.GetMembership().HasQuorum(func(member raft.Member) bool {

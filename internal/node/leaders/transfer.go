@@ -64,6 +64,9 @@ func (s *Supervisor) describeLeadership(g *group.Group) leadership.Group {
 		if isPreferred(node) {
 			described.Preferred = append(described.Preferred, node)
 		}
+		if g.Placement != nil && !slices.Contains(g.Placement.Voters, node) {
+			described.OutgoingInStep = append(described.OutgoingInStep, node)
+		}
 		if g.GetLink(node).IsDiskFull {
 			described.FullInStep = append(described.FullInStep, node)
 		}

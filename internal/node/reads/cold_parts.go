@@ -2,18 +2,24 @@ package reads
 
 import (
 	"math"
+	"time"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/node/group"
 	"pacelog/internal/storage/segment"
 )
 
-// coldSelection chooses the parts that one response serves from segments, when not all fit.
+// maxTailAge is the age of a batch from which its reader counts as a replay.
+const maxTailAge = 2 * time.Second
+
+// coldSelection chooses the parts of old records that one response serves, when not all fit.
 //
 // Clients reorder their partitions between fetches, each in its own way. So the parts that a request lists first are
 // read ahead, and the next response prefers what has been read ahead, wherever its request lists it.
 type coldSelection struct {
-	read     *pendingRead
-	maxBytes int // of a response, and of its read-aheads; 0 before the first part
+	read        *pendingRead
+	minTailTime int64 // maxTailAge ago, in Unix milliseconds
+	maxBytes    int   // of a response, and of its read-aheads; 0 before the first part
 	// isMostlyReady keeps further reads from delaying the response.
 	isMostlyReady bool
 
@@ -24,24 +30,58 @@ type coldSelection struct {
 	hasUnservedPart bool
 }
 
+// initLimit precedes each part of old records. index is that part's.
+func (c *coldSelection) initLimit(index int) {
+	if c.maxBytes > 0 {
+		return
+	}
+	r, s := c.read, c.read.service
+	if c.maxBytes = max(r.request.MaxBytes, 1); !r.isInternal { // an internal read does not use the link
+		c.maxBytes = s.CatchUp.TakeReplayBytes()
+	}
+	if len(r.parts) > 1 {
+		// Earlier parts are read ahead while later ones still hold their read-aheads.
+		c.maxBytes = min(c.maxBytes, s.Limits.ColdReadBytes/2)
+	}
+	for later := index; later < len(r.parts) && len(s.readAheads) > 0; later++ {
+		c.readyBytes += c.getReadyBytes(later)
+	}
+	c.isMostlyReady = c.readyBytes > c.maxBytes/2
+}
+
+// collectMemoryPart serves the part at index from memory within limitBytes, and returns the size. Many quiet groups keep
+// megabytes of old batches there, which would enter the link at once, so those count against maxBytes too.
+func (c *coldSelection) collectMemoryPart(index, limitBytes int, isFirst bool) (size int) {
+	r, s := c.read, c.read.service
+	g, part := r.parts[index].group, &r.request.Groups[index]
+	isReplay := false
+	g.VisitRetained(part.NextOffset, func(first *segment.Batch) bool {
+		isReplay = first.AppendTime < c.minTailTime
+		return false
+	})
+	if isReplay {
+		c.initLimit(index)
+	}
+	g.VisitRecent(part.NextOffset, func(data batch.Batch) bool {
+		if data.GetBaseOffset() >= r.request.getReadEnd(part) || (size+len(data) > limitBytes && (!isFirst || size > 0)) ||
+			isReplay && c.servedBytes+size >= c.maxBytes {
+			return false
+		}
+		part.Chunks, part.NextOffset, size = append(part.Chunks, data), data.GetNextOffset(), size+len(data)
+		return true
+	})
+	if s.Counters.ReadBytes += int64(size); isReplay {
+		c.servedBytes += size
+	}
+	return size
+}
+
 // collectPart serves the part at index within limitBytes, reads it ahead, or both. It returns about how many bytes
 // it serves. The first part of a response is always served, because only there may a batch exceed the limit.
 func (c *coldSelection) collectPart(index, limitBytes, collectedBytes int, isFirst bool) (size int, isRefused bool) {
 	r, s := c.read, c.read.service
 	g, part := r.parts[index].group, &r.request.Groups[index]
-	if c.maxBytes == 0 {
-		if c.maxBytes = max(r.request.MaxBytes, 1); !r.isInternal { // an internal read does not use the link
-			c.maxBytes = s.CatchUp.TakeReplayBytes()
-		}
-		if len(r.parts) > 1 {
-			// Earlier parts are read ahead while later ones still hold their read-aheads.
-			c.maxBytes = min(c.maxBytes, s.Limits.ColdReadBytes/2)
-		}
-		for later := index; later < len(r.parts) && len(s.readAheads) > 0; later++ {
-			c.readyBytes += c.getReadyBytes(later)
-		}
-		c.isMostlyReady = c.readyBytes > c.maxBytes/2
-	}
+	c.initLimit(index)
 	readyBytes := c.getReadyBytes(index)
 	c.readyBytes -= readyBytes
 	isServed := isFirst || (readyBytes > 0 && c.servedBytes < c.maxBytes) ||

@@ -277,7 +277,8 @@ func (s *Service) TickReads() {
 func (r *pendingRead) collect() {
 	r.openCount = 1
 	collectedBytes := countRecordBytes(r.request.Groups)
-	budget, isFirst, cold := r.request.MaxBytes-collectedBytes, collectedBytes == 0, coldSelection{read: r}
+	budget, isFirst := r.request.MaxBytes-collectedBytes, collectedBytes == 0
+	cold := coldSelection{read: r, minTailTime: r.service.Loop.GetWallTime().UnixMilli() - maxTailAge.Milliseconds()}
 	for i, state := range r.parts {
 		part := &r.request.Groups[i]
 		if r.isBeyondFollowerLog(i) {
@@ -290,15 +291,8 @@ func (r *pendingRead) collect() {
 			continue // settled by an earlier call
 		}
 		limit, size := min(part.MaxBytes, budget), 0
-		if g := state.group; r.service.isInMemory(g, part.NextOffset) {
-			g.VisitRecent(part.NextOffset, func(data batch.Batch) bool {
-				if data.GetBaseOffset() >= r.request.getReadEnd(part) || (size+len(data) > limit && (!isFirst || size > 0)) {
-					return false
-				}
-				part.Chunks, part.NextOffset, size = append(part.Chunks, data), data.GetNextOffset(), size+len(data)
-				return true
-			})
-			r.service.Counters.ReadBytes += int64(size)
+		if r.service.isInMemory(state.group, part.NextOffset) {
+			size = cold.collectMemoryPart(i, limit, isFirst)
 		} else {
 			var isRefused bool
 			if size, isRefused = cold.collectPart(i, limit, r.request.MaxBytes-budget, isFirst); isRefused {

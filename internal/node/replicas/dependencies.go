@@ -89,6 +89,7 @@ type WAL interface {
 	ProbeIfIdle(hasLazyState bool)
 	SampleRates()
 	StartWriter(log *wal.Log, decoder *walwriter.Decoder, nodePin walwriter.Pin)
+	SetRebaseBytes(byteCount int64)
 	UpdateLimits(oldestPin walwriter.Pin, unsyncedBytes int64, isDiskFull bool)
 }
 
@@ -157,6 +158,7 @@ type Flusher interface {
 	ShardFlusher
 	EndSync(g *group.Group)
 	GetFlushPressure() float64
+	GetRebaseBytes() int64
 	GetUnsyncedBytes() int64
 	ResetFlushBacklog()
 	ScheduleFlush(g *group.Group)

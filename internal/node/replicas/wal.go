@@ -130,6 +130,7 @@ func (d *Driver) TickWAL() {
 			oldestPin = g.Pin
 		}
 	}
+	d.WAL.SetRebaseBytes(d.Flusher.GetRebaseBytes())
 	d.WAL.UpdateLimits(oldestPin, d.Flusher.GetUnsyncedBytes(), d.Disk.IsFull())
 	d.Scheduler.SetPressure(iosched.Flush, max(2*d.WAL.GetPressure(), d.Flusher.GetFlushPressure()))
 }

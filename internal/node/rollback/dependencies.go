@@ -5,6 +5,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
@@ -27,6 +28,12 @@ type Dependencies struct {
 	Routes    Routes
 	Metadata  Metadata
 	Network   Network
+	Health    Health
+}
+
+// Health is implemented by health.Monitor.
+type Health interface {
+	GetHealth() leadership.Health
 }
 
 // Network is implemented by transport.Network.

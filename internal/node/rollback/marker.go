@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"time"
@@ -23,6 +24,8 @@ const (
 	markerNameFormat = "marker-%x-%x-%d"
 	newMarkerName    = "marker.tmp"
 	MarkerInterval   = 100 * time.Millisecond
+	// resetSequence is ahead of every WAL.
+	resetSequence = math.MaxUint64
 )
 
 // markerName is the content of the marker's name. The file ID is zero while the directory counts as a copy.
@@ -110,6 +113,9 @@ func (d *Detector) openMarker(directory string, lastSequence uint64, boots []dat
 		markers = append(markers, created)
 	}
 	newest := markers[len(markers)-1]
+	if newest.sequence == resetSequence {
+		return fmt.Errorf("%w: an earlier process found that this disk had lost confirmed writes", vfs.ErrDamaged)
+	}
 	if newest.sequence > lastSequence {
 		return fmt.Errorf("%w: the WAL ends at sequence %d, but had reached %d; older files were written over it",
 			vfs.ErrDamaged, lastSequence, newest.sequence)
@@ -182,6 +188,18 @@ func (d *Detector) tickMarker() {
 			m.name, m.isSynced = next, syncErr == nil
 		}
 	})
+}
+
+// CreateResetMarker has the next start quarantine the data. Unlike the identity file, it needs no free block.
+func (d *Detector) CreateResetMarker(done func(error)) {
+	directory := d.Directory.GetCurrentDirectory()
+	var err error
+	d.Loop.Go(func() {
+		var file vfs.File
+		if file, err = d.FS.Open(path.Join(directory, markerName{sequence: resetSequence}.formatName()), vfs.Create); err == nil {
+			err = errors.Join(file.Close(), d.FS.SyncDirectory(directory))
+		}
+	}, func() { done(err) })
 }
 
 // CreateFirstMarker marks the directory of a new incarnation as an original.

@@ -121,9 +121,13 @@ func (d *Detector) replacePosition(p *peers.Peer, replacement peerWALPosition) {
 // CheckBoot reports whether the last of boots may be accepted. Otherwise it tells p to rebuild its data.
 func (d *Detector) CheckBoot(p *peers.Peer, incarnation ids.Incarnation, boots []datadir.Boot) bool {
 	state := getPeerState(p)
-	bootID := boots[len(boots)-1].ID
-	if position := state.selectPosition(incarnation); position.contradicts(incarnation, boots) || bootID == state.contradictedBootID {
-		d.contradictBoot(p, bootID)
+	position, current := state.selectPosition(incarnation), boots[len(boots)-1]
+	// A node that cannot store its reset restarts until boots no longer reaches back to the position. Before that, the
+	// position decides: a boot is also contradicted if a later one has merely superseded it.
+	inheritsContradiction := position.incarnation == incarnation && position.bootNumber < boots[0].Number &&
+		slices.ContainsFunc(boots, func(b datadir.Boot) bool { return b.ID == state.contradictedBootID })
+	if position.contradicts(incarnation, boots) || current.ID == state.contradictedBootID || inheritsContradiction {
+		d.contradictBoot(p, current.ID)
 		return false
 	}
 	return true

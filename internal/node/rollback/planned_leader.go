@@ -6,6 +6,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
 	"pacelog/internal/node/group"
 	"pacelog/internal/raft"
 )
@@ -27,10 +28,12 @@ type electionPlan struct {
 }
 
 // getPlannedLeader returns the first initial voter, which placement has spread evenly. After a membership change, the
-// first voter is merely the oldest, so the group's ID selects one. An operator's preference limits the choice.
-func getPlannedLeader(id ids.Group, membership *raft.Membership, isPreferred func(ids.Node) bool) raft.Member {
+// first voter is merely the oldest, so the group's ID selects one. An operator's preference limits the choice, and
+// excludedNodes are never chosen.
+func getPlannedLeader(id ids.Group, membership *raft.Membership, isPreferred func(ids.Node) bool, excludedNodes []ids.Node) raft.Member {
 	voters := slices.DeleteFunc(slices.Clone(membership.Members), func(member raft.Member) bool { return !member.IsVoter })
 	isInitial := int(membership.NextID) == len(voters)+1
+	voters = slices.DeleteFunc(voters, func(member raft.Member) bool { return slices.Contains(excludedNodes, member.Node) })
 	if slices.ContainsFunc(voters, func(member raft.Member) bool { return isPreferred(member.Node) }) {
 		voters = slices.DeleteFunc(voters, func(member raft.Member) bool { return !isPreferred(member.Node) })
 	}
@@ -44,17 +47,46 @@ func getPlannedLeader(id ids.Group, membership *raft.Membership, isPreferred fun
 	return voters[(uint64(id)*fibonacciMultiplier>>32)%uint64(len(voters))]
 }
 
+// listSlowVoters returns the nodes whose delay alone exceeds the latency target, while a majority that has answered is
+// much faster. Such a leader would keep the group for a minute.
+func (d *Detector) listSlowVoters(g *group.Group, answers voterStates) (nodes []ids.Node) {
+	membership := getState(g).voteFloor.membership
+	for _, voter := range membership.Members {
+		health := d.getHealth(voter.Node)
+		if health.Delay > d.Metadata.GetCatalog().Settings.LatencyTarget && membership.HasQuorum(func(member raft.Member) bool {
+			_, hasAnswered := answers[member.Node][g.ID]
+			return (hasAnswered || member.Node == d.Config.ID) && d.getHealth(member.Node).IsMuchFasterThan(health)
+		}) {
+			nodes = append(nodes, voter.Node)
+		}
+	}
+	return nodes
+}
+
+func (d *Detector) getHealth(node ids.Node) leadership.Health {
+	if node == d.Config.ID {
+		return d.Health.GetHealth()
+	}
+	return d.Peers.EnsurePeer(node).Health
+}
+
 func (d *Detector) planElection(g *group.Group, answers voterStates, longestEnd raft.LogEnd) {
 	f := &getState(g).voteFloor
 	if !f.plan.isDecided && d.isRestartedGroup(g, answers) {
 		catalog := d.Metadata.GetCatalog()
-		planned := getPlannedLeader(g.ID, f.membership, catalog.GetLeaderPreference(g.ID))
+		isPreferred, slowNodes := catalog.GetLeaderPreference(g.ID), d.listSlowVoters(g, answers)
+		planned := getPlannedLeader(g.ID, f.membership, isPreferred, nil)
+		if slices.Contains(slowNodes, planned.Node) { // so that voters who disagree about slowNodes agree on the other groups
+			planned = getPlannedLeader(g.ID, f.membership, isPreferred, slowNodes)
+		}
 		state, hasAnswered := answers[planned.Node][g.ID]
 		if planned.Node == d.Config.ID {
 			state, hasAnswered = d.getVoterState(g), true
 		}
 		registered := catalog.Nodes[planned.Node]
 		switch {
+		case slices.Contains(slowNodes, d.Config.ID):
+			g.PostponeElection(plannedLeaderTimeout)
 		case !hasAnswered || state.replica != planned.ID || state.logEnd.Index+maxPlannedLag < longestEnd.Index:
 		case registered != nil && registered.State != controller.NodeActive:
 		case planned.Node != d.Config.ID:

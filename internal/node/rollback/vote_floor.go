@@ -28,6 +28,10 @@ const (
 	membershipSearchInterval = time.Second
 )
 
+// deletedReplica is in the voterState of a node that knows the group as deleted. Its log may have been the longest, so a
+// copy keeps waiting until it learns of the deletion. Earlier releases take that state for an empty log.
+const deletedReplica raft.ReplicaID = 0
+
 // voterState is what a replica tells a starting replica of its group.
 type voterState struct {
 	node       ids.Node
@@ -72,16 +76,19 @@ func (d *Detector) encodeVoterStates(r *wire.Reader, w *wire.Writer, reply func(
 			d.Loop.After(time.Millisecond, func() { d.encodeVoterStates(r, w, reply) })
 			return
 		}
-		if g := d.Groups.FindGroup(ids.Group(r.GetUint())); g != nil {
-			state := d.getVoterState(g)
+		id, state := ids.Group(r.GetUint()), voterState{replica: deletedReplica, membership: &raft.Membership{}}
+		if g := d.Groups.FindGroup(id); g != nil {
+			state = d.getVoterState(g)
 			state.logEnd = g.GetProtectedEnd()
-			for _, field := range [...]uint64{
-				uint64(g.ID), uint64(state.replica), state.term, state.logEnd.Term, state.logEnd.Index,
-			} {
-				w.PutUint(field)
-			}
-			state.membership.Encode(w)
+		} else if !d.Metadata.GetCatalog().IsDeleted(id) {
+			continue
 		}
+		for _, field := range [...]uint64{
+			uint64(id), uint64(state.replica), state.term, state.logEnd.Term, state.logEnd.Index,
+		} {
+			w.PutUint(field)
+		}
+		state.membership.Encode(w)
 	}
 	if !d.IsStopped() { // a stopped node has no replicas, which the caller would take for empty logs
 		reply(w.Buffer)
@@ -256,5 +263,5 @@ func (d *Detector) isAnswerMissing(g *group.Group, member raft.Member, answers v
 	}
 	state, hasReplica := answers[member.Node][g.ID]
 	return answers[member.Node] == nil || d.isAwaitedByCopy(member) ||
-		(hasReplica && state.membership.HasRemoved(g.GetSelf().ID))
+		(hasReplica && (state.replica == deletedReplica || state.membership.HasRemoved(g.GetSelf().ID)))
 }

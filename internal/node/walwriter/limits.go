@@ -13,6 +13,10 @@ const walTargetSeconds = 4
 // full, and refuses the checkpoints that announce the deletions.
 const fullDiskFileCount = 4
 
+// rebaseTargetFactor times the cost of a new base for each replica is the lowest target. A round of bases that copy batches could
+// otherwise advance the log by the whole target, and make the next round due; see journal/many-busy-groups.md.
+const rebaseTargetFactor = 3
+
 // targetFadeTime is how long the target falls after a deferral.
 const targetFadeTime = 10 * time.Second
 
@@ -35,7 +39,7 @@ func (w *Writer) GetTargetBytes() int64 {
 	if w.isDiskFull {
 		return min(target, fullDiskFileCount*w.Limits.WALGeometry.FileBytes) + 2*w.baseBytes
 	}
-	return target + 4*(w.baseBytes+w.stalledBytes)
+	return max(target, rebaseTargetFactor*w.rebaseBytes) + 4*(w.baseBytes+w.stalledBytes)
 }
 
 // getDeferredTargetBytes takes most of the memory for unsynced batches. All that a deferred flush costs is a base and a few
@@ -110,6 +114,9 @@ func (w *Writer) UpdateLimits(oldestPin Pin, unsyncedBytes int64, isDiskFull boo
 	isOutOfFiles := isDiskFull && w.freeBytes-int64(w.GetQueuedBytes()) < 2*w.Limits.WALGeometry.FileBytes
 	w.isFull = w.GetPressure() >= 1 || isOutOfFiles
 }
+
+// SetRebaseBytes takes what the copies and syncs cost that a new base for each replica needs.
+func (w *Writer) SetRebaseBytes(byteCount int64) { w.rebaseBytes = byteCount }
 
 // MoveNodePin precedes a RecordNodeState.
 func (w *Writer) MoveNodePin() { w.nodePin = w.GetOpenPin() }

@@ -48,6 +48,7 @@ type Writer struct {
 	oldestPin      Pin
 	baseBytes      int64 // total size of the replicas' latest bases
 	stalledBytes   int64
+	rebaseBytes    int64 // as of the last tick
 	byteRate       load.RateMeter
 	recentRate     load.RateMeter // follows a new load within a tick, whereas byteRate needs up to two seconds
 	busyTime       time.Duration  // of all writes, without their waits for the loop

@@ -189,6 +189,18 @@ func TestOpenReadsLiveDataAndOneMoreFile(t *testing.T) {
 	require.Less(t, readCount, 32)
 }
 
+func TestOpenReadsTheNewestFileOnce(t *testing.T) {
+	const fileBytes = 2 << 20
+	fs := memfs.New(1)
+	log := createLog(t, fs, testDirectory, Geometry{FileBytes: fileBytes, FileCount: 4})
+	for log.end < fileBytes*19/10 {
+		appendPayload(t, log, make([]byte, 60000), 0)
+	}
+	before := fs.GetUsage().ReadBytes
+	require.NoError(t, readLog(fs, testDirectory, ignorePayload))
+	require.Less(t, fs.GetUsage().ReadBytes-before, int64(2*fileBytes+16*pageBytes))
+}
+
 func TestCreateReplacesLargerLog(t *testing.T) {
 	fs, _ := newFilledLog(t)
 	log := createLog(t, fs, testDirectory, Geometry{FileBytes: 4 * pageBytes, FileCount: 1})

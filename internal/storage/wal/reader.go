@@ -4,6 +4,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"pacelog/internal/storage/vfs"
 )
@@ -42,10 +43,25 @@ type reader struct {
 	window       []byte
 	windowStart  int64
 	body         []byte
+	// scanned has what findNewestPosition has read, if keepsScans. The replay ends in those files.
+	scanned    []scannedExtent
+	keepsScans bool
+}
+
+// scannedExtent is the content of a file from offset on.
+type scannedExtent struct {
+	fileNumber int
+	offset     int64
+	data       []byte
 }
 
 // readExtent reads at most length bytes of one file. Whatever is missing of the file reads as zeros.
 func (r *reader) readExtent(fileNumber int, offset, length int64) ([]byte, error) {
+	for _, kept := range r.scanned {
+		if start := offset - kept.offset; kept.fileNumber == fileNumber && start >= 0 && start < int64(len(kept.data)) {
+			return kept.data[start:min(start+length, int64(len(kept.data)))], nil
+		}
+	}
 	if r.buffer == nil {
 		r.buffer = vfs.NewBuffer(int(min(maxReadBytes, r.ring.fileBytes)))
 	}
@@ -131,6 +147,9 @@ func (r *reader) findNewestPosition(fileNumber int, offset, end int64) (int64, e
 		extent, err := r.readExtent(fileNumber, offset, end-offset)
 		if err != nil {
 			return 0, err
+		}
+		if r.keepsScans && len(extent) > pageBytes {
+			r.scanned = append(r.scanned, scannedExtent{fileNumber, offset, slices.Clone(extent)})
 		}
 		offset += int64(len(extent))
 		for ; len(extent) > 0; extent = extent[sectorBytes:] {

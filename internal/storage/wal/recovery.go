@@ -100,7 +100,7 @@ func (l *Log) recoverState(replay func(sequence uint64, payload []byte) error) e
 	if fileDamage != nil && !errors.Is(fileDamage, vfs.ErrDamaged) {
 		return fileDamage
 	}
-	reader := &reader{ring: &l.ring}
+	reader := &reader{ring: &l.ring, keepsScans: true}
 	last, next, err := reader.findTail()
 	if err == nil {
 		l.last, l.end = last.recordHeader, last.end

@@ -9,7 +9,7 @@ type mutation struct {
 // edit replaces the one occurrence of original in a package under internal/. Each edit of a mutation is in another file.
 type edit struct{ packagePath, original, replacement string }
 
-var ignoreWitness = edit{"node/rollback", "; position.contradicts(incarnation, boots) ||", "; false && position.contradicts(incarnation, boots) ||"}
+var ignoreWitness = edit{"node/rollback", "if position.contradicts(incarnation, boots) ||", "if false && position.contradicts(incarnation, boots) ||"}
 
 var mutations = []mutation{
 	{"acknowledge-before-fsync", []edit{{"raft", "if g.lastWrite <= g.syncedSequence {", "if g.lastWrite <= g.syncedSequence || message.Kind == MessageAppendReply {"}}},

@@ -22,7 +22,7 @@ import (
 	"pacelog/test/testcluster"
 )
 
-// intendedDifferences has pacelog's answers where they differ from Kafka's; docs/clients.md says why.
+// intendedDifferences has pacelog's answers where they differ from Kafka's; docs/kafka-compatibility.md says why.
 var intendedDifferences = map[string]string{
 	"produce old duplicate":                "DUPLICATE_SEQUENCE_NUMBER",
 	"produce sequence gap":                 "NOT_ENOUGH_REPLICAS",

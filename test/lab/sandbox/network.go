@@ -3,7 +3,10 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 )
 
 const (
@@ -65,6 +68,15 @@ func (s *Sandbox) setNetworkRate(host int, bytesPerSecond int64) error {
 		return fmt.Sprintf("qdisc replace dev %s root tbf rate %dbit burst %d latency %s", device, 8*bytesPerSecond, burst, queueLatency)
 	}
 	return errors.Join(s.runBatch("tc", 0, getLine(s.getName(host))), s.runBatch("tc", host, getLine(hostInterface)))
+}
+
+// GetReceivedBytes returns the bytes that the bridge has sent to a host, headers included.
+func (s *Sandbox) GetReceivedBytes(host int) (uint64, error) {
+	content, err := os.ReadFile(filepath.Join("/sys/class/net", s.getName(host), "statistics", "tx_bytes"))
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(strings.TrimSpace(string(content)), 10, 64)
 }
 
 // SetBlocked silently drops, or delivers again, the packets from one host to others.
