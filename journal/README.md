@@ -10,6 +10,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [dense-servers](dense-servers.md): Fewer segment syncs and a pipelined loop, for 584 busy replicas per server.
 - [append-cost](append-cost.md): Assembly for the codecs, and where the rest of an append's processor time goes.
 - [cycle-length](cycle-length.md): A busy loop runs all tasks of a cycle before its shards, and no helper spins.
+- [small-nodes](small-nodes.md): A node with one core starts no pipeline.
 - [elections](elections.md): Liveness per pair of nodes, membership changes, and nodes that lose their disks.
 - [vote-requests](vote-requests.md): A candidate requests votes while it syncs its own.
 - [transport](transport.md): The connections between nodes, and their lanes.
@@ -64,6 +65,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [device-time](device-time.md): One scheduler of device time replaces that rate search.
 - [catch-up-bytes](catch-up-bytes.md): A bypass without writes, when to defer, split gaps, and the cost of retention.
 - [catch-up-attribution](catch-up-attribution.md): A backfill yields only to the delay that it adds, and its sources share what they see.
+- [catch-up-tails](catch-up-tails.md): The start and end of a catch-up, and replays beside it.
 - [wal-bypass](wal-bypass.md): A returning node writes live records once.
 - [admission](admission.md): Three earlier designs of admission control.
 - [fair-queueing](fair-queueing.md): One window and a fair queue replace them.
@@ -81,6 +83,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [append-path](append-path.md): Where an append's CPU time goes, and what lowered it.
 - [active-set](active-set.md): Idle replicas leave the tick, and digests replace their heartbeats.
 - [aged-syncs](aged-syncs.md): Thousands of quiet replicas that are due for a sync at once.
+- [many-busy-groups](many-busy-groups.md): Why appends to thousands of groups filled the WAL for good, and what their syncs cost.
 - [idle-cost](idle-cost.md): The CPU time of an idle node.
 - [memory-limit](memory-limit.md): The default limit follows the machine, and connections have a budget.
 - [garbage-collector](garbage-collector.md): The space for garbage follows the cost of collecting it.
@@ -111,6 +114,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [released-producer-names](released-producer-names.md): Revoking a user releases its producer names.
 - [reads](reads.md): Four reads that were wrong or stalled.
 - [read-ahead](read-ahead.md): A replay overlaps disk and network.
+- [lagging-consumers](lagging-consumers.md): How much a consumer that is behind may read in one response.
 - [partial-reads](partial-reads.md): Small fetches read one block, through a cache.
 - [filtered-reads](filtered-reads.md): Reads by key and time use HTTP.
 - [key-lookup](key-lookup.md): The latest value of a key, from an index in memory.
@@ -125,6 +129,8 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [simulator](simulator.md): The deterministic simulator, and what it found.
 - [fault-tests](fault-tests.md): Fault tests on real processes.
 - [audit](audit.md): A second checker, written from the documentation alone.
+- [promises](promises.md): Each promise of 0.5.0, its check and its result.
+- [release-checks](release-checks.md): Past faults, old formats, the upgrade, the package and the simulator, on release 0.5.0.
 - [review](review.md): Findings from reading the code, and their fixes.
 - [design-review](design-review.md): What a reading of the code of 0.3.0 found, fixed and open.
 - [rules-and-size](rules-and-size.md): The rules of 0.5.0 added more lines than they deleted; why, and what can still go.
@@ -139,5 +145,15 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [peer-comparison](peer-comparison.md): The comparison with Kafka, NATS and Dragonboat.
 - [fleet](fleet.md): Running on separate machines.
 - [where-the-time-goes](where-the-time-goes.md): The main job at full size, beside the limit of the hardware.
+- [second-site](second-site.md): Trials of one cluster in three sites, and of a standby with MirrorMaker.
 - [figures-0.2.0](figures-0.2.0.md): The figures of release 0.2.0 and before.
+- [figures-0.3.0](figures-0.3.0.md): The figures of releases 0.3.0 and 0.4.0.
+- [final-figures](final-figures.md): This release against 3c06bf10 and Kafka, run by run, with each goal met or missed.
+- [large-backlog](large-backlog.md): A catch-up of 15 GB, under kernel limits and without.
 - [cluster-size](cluster-size.md): CPU time and traffic per server at 60 and 600 simulated servers.
+
+## The manual
+
+- [manual](manual.md): One page per task, how the pages were checked, and the sources of the sizing values.
+- [exact-conditions](exact-conditions.md): The thresholds and special cases that the manual leaves out.
+- [release-changes](release-changes.md): Every change of each release.

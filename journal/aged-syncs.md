@@ -52,7 +52,7 @@ It now does so once per tier, with the same result: 748–829 µs per call becam
 ## What stands in the way
 
 - **Appends to all of 20,000 groups still fail from about 35 s on.** The node reports a backlog of 100% and sheds load, with a loop delay of only 15 ms and 45% of a core in the tick.
-  The likely cause, not confirmed, is that the bases of all idle replicas pass the WAL's target together, and are copied more slowly than the WAL reaches its limit.
+  The likely cause, not confirmed, is that the bases of all idle replicas pass the WAL's target together, and are copied more slowly than the WAL reaches its limit. It was [another, and is fixed](many-busy-groups.md).
 - **A failover with appends to all of 20,000 groups overloads the survivors.** After 60 s of load on the disk, it took 13 s before this change and 19 s with it, in one run each.
   The loop's delay reached 145 ms. After the restart, a survivor spent 61% of its CPU time in the tick, and 11% copying bases forward. Both runs were stopped before the node was ready.
 - A first sync still creates two files per replica. Fewer would need segments that groups share, which is a new format.

@@ -8,6 +8,54 @@ or its tests, listed the promises and wrote `test/audit`. [Its README](../test/a
 A second model repeated it for 0.2.0 under the same rule, and added kcat and 15 scenarios. A third added TLS, the Java client,
 sarama, its own Produce requests and 15 more scenarios. A fourth corrected two scenarios, and repeated the audit after the last fixes.
 
+## Release 0.5.0
+
+A further model, which wrote none of the code, listed [the promises](promises.md), read the code of transactions, lookups, undeletion and the consumer protocol,
+and every change after 68409b15. **It found no loss and no wrong answer.** The audit had no client for most of this release's features, so it added these:
+
+| Addition | What it checks |
+|---|---|
+| `-transactions` | Atomicity, isolation, fencing and an exactly-once copy, in both protocol versions, while compaction drops the index of aborted transactions |
+| `-idle-groups`, `stale-leader`, `aged-syncs` | Reads and fetch sessions at a former leader of quiescent groups; power loss during the spread syncs |
+| `-replicas 1` | With three replicas, a repair would hide what one node's crash loses |
+| `-disks`, `directories` | Power loss of several disks; one that is empty, older or another node's |
+| `undelete`, `slow-follower`, `full-snapshot`, `busy` | See the [README](../test/audit/README.md). The shipped binary runs its shards on threads only under a load like that of `busy` |
+| Every run | Key lookups, and a consumer group with members of both protocols |
+
+| Code | Runs | Failed | Faults | Acknowledgements | Committed transactions | Violations |
+|---|---|---|---|---|---|---|
+| 68409b15 to 7a1c8c25, before the freeze | 48 | 9 | 511 | 11,912,053 | 65,459 | 10 |
+| 1f44cc3f | 43 | 9 | 418 | 8,798,802 | 9,255 | 47 |
+| 3e71c97a | 16 | 6 | 72 | 3,400,837 | 2,892 | 15 |
+| 17ad7829 | 6 | 0 | 58 | 817,969 | 3,917 | 0 |
+
+Each of the last two commits adds one small fix. The runs had 10 to 18 cores, shared with other work, at load averages of 30 to 230; five had 8 cores to themselves.
+The failures before the freeze were nine waits for health on overloaded nodes, and one deferral that did not start. The later 62 violations:
+
+| Violations | Cause |
+|---|---|
+| 15 waits for health | The status reported overloaded nodes for 90 s, at load averages above 120 |
+| 36 incomplete scans, and 4 of P1 that follow from them | A replica on such a node was not read to its end within 45 s. For the four, it was still answering, with the right log end and 60 records per page, and the other two replicas had every record. The other 32 were idle groups on one node, and `cluster verify` then found all replicas equal |
+| 1 backup during a congestion | It failed with `the replica cannot answer yet`. The later backups of that run restored whole |
+| 6 of the one-minute rule, in `moving-slow-disk` | A WAL write stalled for over 1 s, so groups changed their leader again after 51 to 56 s. The manual exempts that, and the scenario does not |
+
+Each of those 12 scenarios was repeated on less busy cores, mostly for a shorter time, and passed. That shows the dependence on the load; it does not cancel the failures.
+The repeated `power` had neither idle groups nor several disks.
+
+- **Not run after the freeze:** `eviction`, `expiry`, `forgotten`, `clocks` and `moves`, which ran before it; and `deferred-full`, `deferred-recover`, `deferred-salvage`, `recover-gaps`, `retention`,
+  `delete-records`, `drain`, `racks`, `add-server`, `dead-node`, `load-moves`, `decommission`, `metadata-outage`, `producer-limit`, `slow-sources` and `long-outage`.
+- **Not counted:** four runs that mistakes in the audit ended, two that were cancelled, and one with the race detector, which reported no race but reached the timeout before the check.
+- **The audit missed the crash that 17ad7829 fixes,** which the 12 servers found. Its catch-ups have a few dozen groups.
+- **The check of fetch sessions compared nothing before the freeze,** because it sent a version for which nodes decline sessions. It now requires one. It also passes on the parent of 66984cc1, which lacked a confirmation, so it has not been seen to fail.
+  The checks of transactions and lookups have failed only on altered histories.
+- The three new entries of [changed-tests.md](changed-tests.md), for the slow planned leader, `hot-groups.yaml` and the simulator's WAL references, are as strict as what they replace.
+
+Leads that were not followed:
+
+- Replay responses now shrink to 32 KiB. On starved processors, that made an HTTP reader of old records as slow as 80 records/s. No earlier build ran beside it.
+- A restored copy's inherited end is lowered only in the catalog. A recovery of the metadata group that forgets the lowering could let a first batch's retry be written twice. This comes from reading.
+- `cluster verify` and the history cannot show that two members of the consumer protocol own one partition at once, unless the copy repeats a record.
+
 ## Release 0.3.0, old retries on slow machines
 
 These five runs failed on 1a560b3, two at a time on 8 cores:

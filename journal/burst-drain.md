@@ -73,3 +73,34 @@ Only larger writes amortize the fixed cost, and a quiet producer waits for two o
 So each goal can only be met at the other's expense, and the window stays. Carrying references in the WAL's bases would remove the segment syncs, but changes the format, recovery and salvage.
 
 At the onset, every group looks quiet and passes the queue, so the window is exceeded by up to three quarters for 0.3 s. Segment writes from before the deferral take up to half of the disk for another 1.5 s.
+
+## A second look
+
+No change came of it. `overload_burst` offers 26,667 appends/s from 15 to 30 s to 666 groups on four nodes with disks of 12 MiB/s. An ideal queue ends at 40 s, and the p99 must be 50 ms from 60 s on.
+It ran twice on 8 cores of a shared host; the first run was stopped before its report.
+
+| Phase | One node's disk, in the first run | p99 per 5 s, ms, in the second run |
+|---|---|---|
+| Before the burst | The WAL writes 2.4 to 2.7 MB/s | 39 and 41 |
+| The first 150 MiB of the burst | The WAL takes 8.8 to 9.3 MB/s in 21 to 23 writes/s, and nothing is flushed | |
+| The first round of syncs, for 16 s | 7.9 to 8.4 MB/s, and the flush 0.3 to 0.7 | |
+| Drained, at about 55 and 59 s | | |
+| 60 to 70 s | The deferral ends, and the flush writes 1.4 to 2.3 MB/s | **80 and 74**, with 3 and 8% of CPU steal |
+| 70 to 100 s | WAL 2.2 to 3.0 MB/s in 40 to 86 writes/s, the flush 0.5 to 3.3, and reads of references up to 1.5 | **77 to 287**, with 13 to 21% of steal |
+| 100 to 110 s | The same | 49.5 and **50.2**, with 2 to 4% of steal |
+
+- The second run's drain took 1.8 times the ideal queue's time. Avoiding the round of syncs would gain about 2 s. The rest is the fixed cost of each WAL write, as above.
+- The base load alone leaves 10 ms of the target, and the references are replaced for the rest of the run. In virtual time, the same phase has a p99 of 35 to 42 ms after one window of 53.
+  A lower guaranteed share for that work might win the last windows, but the host's steal was larger than any such gain, so it was not tried.
+
+**The onset** is reproduced by `TestQuietProducerKeepsTwiceTheLatencyTargetAtTheStartOfABurst`, where the quiet p99 of the first 2 s is 333 ms. Two changes were tried on that load, each while the WAL has
+a long queue. The figures are the worst quiet append of the first 5 s, in virtual time:
+
+| Change | ms | Appends committed |
+|---|---|---|
+| None | 401 | 44,147 |
+| Traffic without a backlog no longer widens the window | 1,355 | 48,096 |
+| Appends that pass the queue get 1.25 windows instead of 2 | 1,705 | 43,935 |
+| Both | 1,300 | 43,068 |
+
+All were worse. The likely reason is that a quiet append then finds no room to pass, and waits among hundreds of groups that have had as little service as its own. No order can tell those apart until each has used its share.

@@ -82,6 +82,8 @@ The first row shows no gain in time, at over twice its roofline of 10 s. [The su
 
 ## What stands in the way
 
+[Later changes](catch-up-tails.md) reduced the cost of references and of a start.
+
 - **Sources that are nearly saturated.** In `compacting-rack`, a least latency share of 0.15, 0.5 and 0.7 (the last with a longer period) gives 26/40, 18/44 and 16/46, against a roofline of 13 s. Each millisecond of p99 costs over a second,
   and real processes have no margin for it. Their tails are the file system's journal commits: WAL writes of 30 to 55 ms beside a batch of syncs.
 - **References.** A source that has deferred reads 4 to 8 KB for each batch of 1 KB. A few seconds of steal start a deferral on such a disk, and a catch-up then took 47 s.

@@ -221,3 +221,6 @@ the two fixtures below that gained a miss share, had no second reader.
 | `TestLongPollOfASessionEndsForAnUnreadPartition` | It first reads a record of every partition. Under load, the client's first fetch had a fifth of the partitions, and waited for those | The same rounds and timeout |
 | The jitter, priority and replay tests of `internal/catchup` | They follow new signatures | The same assertions |
 | `TestMapOrderReachesNoRun` | `controller.canLeaveRack` joins the functions that may iterate over a map | It returns whether any rack qualifies, which no order changes |
+| `TestSlowDiskLeadsNoGroupAfterARestartOfAllNodes` | It is no longer an expected failure | The same case, and also the longest logs and writes of 850 ms |
+| `bench/scenarios/leadership/hot-groups.yaml` | It sends random bytes. Leaders compressed its telemetry, so it no longer filled the link | The same rates and limits; [harder](stepdown-flapping.md#each-remaining-detector-switched-off) |
+| The simulator's check that referenced WAL files exist | It compared the path without its data directory, so seed 910482 failed with the file on a second disk | It compares the path by which the node knows the file. Both planted deletions of WAL files are still caught |

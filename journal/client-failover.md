@@ -158,3 +158,54 @@ Commit `86af71a`, before the spread transfers and the longer warm-up; three tria
 | SIGSTOP, proxy | 1,518 | 1,240 | 1,474 | 1,306 | 1,545 | 1,730 | 1,623 | 3,764 |
 | Power loss, proxy | 1,545 | 1,124 | 1,429 | 1,112 | 1,628 | 1,864 | 1,643 | 3,776 |
 | A rack's power loss, proxy, TLS | 2,121 | 2,277 | 1,982 | 2,277 | 3,131 | 2,254 | 2,277 | 4,542 |
+
+## Release 0.5.0
+
+Commit `3e71c97a`, one trial at a time on 16 reserved cores of a 32-core AMD EPYC, beside 15,000 appends/s, or 30,000 on the 6 nodes of the rack trials. Other benchmarks used the other cores and the
+one virtual disk. Steal is the share of those 16 cores' time that the host withheld. Cells are the longest wait (worst window p99) of the clients on all nodes, in ms. Every run is listed.
+
+| Event | Run | Steal | Java producer | consumer | librdkafka producer | consumer | franz-go producer | consumer | sarama producer | consumer |
+|---|---|---|---|---|---|---|---|---|---|---|
+| None | 1 | 6% | 30 (26) | 18 (17) | 32 (23) | 18 (15) | 33 (24) | 18 (14) | 27 (17) | 18 (14) |
+| None | 2 | 1% | 20 (16) | 12 (11) | 21 (15) | 10 (10) | 23 (20) | 10 (10) | 13 (10) | 11 (10) |
+| None | 3 | 5% | 24 (20) | 25 (17) | 26 (20) | 26 (17) | 29 (23) | 23 (16) | 21 (13) | 23 (16) |
+| SIGTERM | 1 | 6% | 32 (19) | 34 (14) | 132 (23) | 33 (15) | 28 (22) | 14 (13) | 122 (30) | 144 (86) |
+| SIGTERM | 2 | 3% | 23 (16) | 132 (15) | 137 (17) | 131 (15) | 32 (22) | 31 (12) | 125 (15) | 149 (18) |
+| SIGTERM | 3 | 29% | 110 (83) | 102 (88) | 207 (103) | 112 (88) | 102 (80) | 88 (83) | 237 (93) | 206 (111) |
+| Rolling restart | 1 | 3% | 73 (48) | 221 (196) | 133 (114) | 222 (195) | 69 (39) | 49 (21) | 131 (106) | 150 (68) |
+| Rolling restart | 2 | 4% | 28 (21) | 355 (242) | 136 (114) | 354 (240) | 35 (26) | 374 (339) | 129 (106) | 165 (58) |
+| Rolling restart | 3 | 1% | 74 (39) | 425 (366) | 135 (121) | 426 (367) | 62 (34) | 42 (32) | 119 (106) | 248 (80) |
+| SIGKILL | 1 | 6% | 106 (22) | 263 (196) | 189 (74) | 192 (40) | 388 (290) | 111 (12) | 194 (116) | 2,266 (2,187) |
+| SIGKILL | 2 | 6% | 132 (53) | 211 (95) | 194 (40) | 174 (37) | 337 (214) | 386 (233) | 247 (198) | 2,276 (2,121) |
+| SIGKILL | 3 | 6% | 208 (51) | 299 (212) | 217 (40) | 178 (92) | 371 (180) | 114 (28) | 239 (196) | 2,392 (2,306) |
+| Power loss, proxy | 1 | 2% | 1,190 (1,020) | 1,115 (998) | 1,429 (1,311) | 1,115 (1,000) | 1,396 (1,228) | 1,338 (1,274) | 1,215 (1,190) | 3,245 (3,178) |
+| Power loss, proxy | 2 | 16% | 1,404 (1,293) | 1,159 (1,033) | 1,411 (1,286) | 1,165 (1,038) | 1,670 (1,585) | 1,690 (1,601) | 1,524 (1,437) | 3,681 (3,576) |
+| Power loss, proxy | 3 | 6% | 1,275 (1,213) | 1,095 (944) | 1,604 (1,488) | 1,054 (1,002) | 1,506 (1,411) | 1,541 (1,492) | 1,383 (1,349) | 3,451 (3,377) |
+| A rack's power loss, proxy, TLS | 1 | 1% | 1,271 (1,147) | 1,331 (1,160) | 1,242 (1,068) | 1,330 (1,206) | 3,097 (2,992) | 1,331 (1,315) | 1,375 (1,282) | 4,044 (3,971) |
+| A rack's power loss, proxy, TLS | 2 | 6% | 1,404 (1,266) | 1,490 (1,277) | 1,424 (1,230) | 1,529 (1,319) | 1,453 (1,321) | 1,599 (1,408) | 1,575 (1,538) | 3,628 (3,438) |
+| A rack's power loss, proxy, TLS | 3 | 4% | 1,444 (1,343) | 1,485 (1,228) | 1,484 (1,261) | 1,529 (1,234) | 1,421 (1,317) | 1,610 (1,517) | 1,554 (1,488) | 3,733 (3,516) |
+
+Of 1.36 million records, none was lost, failed or unfinished, and no consumer got one twice or out of order. Only producers without idempotence duplicated or reordered any.
+Java's without idempotence reordered 1 and 2 records in two of the SIGTERM runs too.
+
+Compared with [0.3.0's table](figures-0.3.0.md#failover), which was measured on other days and not alternately:
+
+- **franz-go's consumer waited 374 ms in one rolling restart, against 33.** One of its three consumers on all nodes did, for 8 records. That began 21.05 s after the first SIGTERM, while the third node gave up its groups.
+  Java's and librdkafka's consumers have their longest wait at 21.1 to 21.2 s in every run, and had waits of that size in 0.3.0. The cause is not established.
+  At that time the successors have just restarted, and the background load has just ended and reads its records back.
+- In a rolling restart, Java's producer fell from 1,005 to 74 ms, and sarama's consumer from 762 to 248.
+- The third SIGTERM run misses the p99 of 50 ms for every client. It had 29% steal, and clients with no partition on the stopped node had a p99 of 68 to 87 ms in it too.
+- A power loss behind the proxy takes about as long as before in the run with 2% steal, and up to 0.3 s longer in the others.
+- The rack's row is lower throughout, but 0.3.0's came from 8 cores.
+
+The goals that are still missed are 50 ms in a rolling restart, for all but the Java and franz-go producers; 50 ms after SIGTERM for sarama's consumer, in one of the two quiet runs;
+500 ms after SIGKILL for that consumer, with its backoff of 2 s; and 3 s after a rack's power loss for franz-go's producer, in one run.
+
+One trial of a power loss without the proxy checked the manual's range. It ran at 900 appends/s on 10 busy cores, and shared the disk with the three runs without an event. Longest waits in seconds:
+
+| Partitions | Java producer | consumer | librdkafka producer | consumer | franz-go producer | consumer | sarama producer | consumer |
+|---|---|---|---|---|---|---|---|---|
+| On all nodes | 30.1 | 1.0 | 2.0 | 1.1 | 50.1 | 15.1 | 20.2 | Unfinished after 70 |
+| Only on the silent node | 30.2 | 30.2 | 61.4 | 62.2 | 50.1 | 25.3 | 60.2 | Unfinished after 70 |
+
+The librdkafka consumer of the second row received 203 records again. Drains, SIGSTOP, isolation, the reconnecting fleet, and SIGTERM and SIGKILL behind a proxy were not measured again.

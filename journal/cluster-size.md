@@ -150,6 +150,9 @@ suggests that the topic was never written. **174da9dc** passed all three; CPU ti
 All 223,977 acknowledged records were read back, and no append was refused or uncertain. **The p99 was far above 50 ms:** up to 1.5 s in the windows of 5 s around the kill, and 1.1 to 1.5 s in the worst one of the return.
 It was 4 ms in the last window. The load before the kill was too short to give a steady p99. The first run's creation took twice as long as the others, for an unknown reason.
 
+9473b931 passed three more runs, and 3c06bf10 timed out in each between them. Creation took 31.2, 13.7 and 11.9 s, the elections after the kill 4.2 to 4.3 s, and the return 23.6, 16.5 and 19.4 s.
+The worst p99 was 2.0, 1.5 and 1.4 s, and all 233,076 records were read back.
+
 ### Where the time went
 
 At 60 nodes with 15,000 groups, nothing stood out: on five cores the creation took 9 s, and receiving announcements was 5% of its profile. One run at the full size on 12 cores, before the changes to the placement,

@@ -56,6 +56,29 @@ restarted nodes postpone their campaigns, which pays for the fetch. The others w
 In virtual time, with six servers that lose power 1 s apart, the 48 groups went from 0, 6, 11, 10, 11 and 10 per server to 8 each. The last leader took 460 ms either way.
 The costs are a leader that may have a gap until it has backfilled those entries, and about 0.7 s more for a group whose planned leader has an older gap or fails meanwhile.
 
+### A planned leader with a slow disk
+
+The plan ignored the disk, so a node that returned with syncs of 50 to 850 ms won its share and kept it for a minute ([audit.md](audit.md)). Nothing showed that disk in time:
+all restarted nodes have the same low priority, overload takes 1.2 s of writes, and the reported delay is a smoothed mean that starts at 0.
+
+| Option | Verdict |
+|---|---|
+| The slow node declines by itself | Not built. The others would still wait for it, and it would still win with the longest log |
+| Time the first write from the event loop | Rejected. With 2,000 replicas on tmpfs it read 16 to 20 ms for writes of under 0.1 ms, because the loop was opening the stores |
+| **The reported delay is at least the fastest write since the start** | Chosen. A boot is durable before it is announced, so the first heartbeat has one sample. No message changed |
+
+A voter is skipped if its delay exceeds the latency target and a majority is five times as fast. Another becomes the planned leader and fetches its log. Equally slow disks keep the plan.
+Half the target, which defines a slow sample elsewhere, was not used, because one write decides here.
+
+In virtual time, a server with writes of 60, 100 or 850 ms led 0 of 48 groups, with the shortest logs and with the longest, and the others 8 to 11. The last election ended after 0.6 to 0.8 s at 60 and 100 ms,
+and after 1.8 and 3.7 s at 850 ms. With three processes that were killed together, and syncs of 108 to 749 ms on one, it led none of 9 groups in 4 of 4 restarts. Before, it led 3, 0, 0 and 4.
+
+A disk that becomes slow only after its first write is not skipped. Its groups leave within their minute only if they [get no append](retry-storms.md#a-group-that-gets-no-append-leaves).
+
+The plan also needs starts that are close together. With three processes started 0.3 s apart, the last was absent from the others' first poll in one of two restarts, and they led 1,335, 666 and 0 groups.
+
+### The loss of a rack
+
 The loss of a rack needed no change: the four survivors led 12, 14, 11 and 11 groups. On the 12 servers they led 59 to 319. The lowest had given its groups away for overload just before, and
 then won few elections, as did one other node. The low priority of an overloaded node would explain that.
 

@@ -488,7 +488,7 @@ These have no disk or network limit. They are three runs each of the shipped bin
 ### Failover
 
 The gap is the longest time that a group acknowledged nothing, for a client that follows leader hints and polls metadata.
-[Performance](../docs/performance.md#failover) has the times that stock clients see, and the settings that shorten them.
+[The next release's figures](figures-0.3.0.md#failover) have the times that stock clients see, and the settings that shorten them.
 All rows but the last are under kernel limits.
 
 | Scenario | Last group elected after | Gap | Note |

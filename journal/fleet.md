@@ -65,7 +65,7 @@ The power loss paused a group for at most 0.93 s. The first 20 s with telemetry 
 
 ## Twelve servers with release 0.3.0
 
-The figures are in docs/performance.md. What they showed:
+The figures are in [figures-0.3.0.md](figures-0.3.0.md#fleet-on-separate-machines). What they showed:
 
 - At 180,000/s no append fails any more (1a560b3). The median is 41 ms, against 36 for 0.2.0 on the same machines, and 19 ms at 60,000/s.
 - At 300,000/s the first run (1a560b3) collapsed so far that the generators gave no report; [stepdown.md](stepdown.md#overload-of-most-nodes) has the cause.
@@ -83,3 +83,11 @@ One 32-core machine carries three nodes of 8 cores and their generator, so it ca
 1. Do 12 servers of 8 cores carry 300,000 appends/s into 2,000 groups at a p99 of 50 ms, while a rack of four returns? How far do they go toward 600,000/s, and how do 3c06bf10 and Kafka do?
 2. Where does the time of that catch-up go, and which machines are last?
 3. Is the p99 back within 15 s after a rack goes silent, and is nothing lost when all servers lose power?
+
+## Questions for the release
+
+[Where the time goes](where-the-time-goes.md) answered those with an outage of 6 minutes, in which appends failed. Two questions remain that one machine cannot answer:
+
+4. On 12 servers, do appends still fail while a rack is away, now that [a slow follower no longer closes admission](slow-followers.md)? How long does the rack need after the full 30 minutes, with compaction active?
+5. On the release's code, once: does the design's own case hold on 60 servers, where a rack with 400 partitions returns after 30 minutes at 300,000 appends/s?
+6. On the last commit, and on hosts that are less disturbed: how do 12 servers do when a rack goes silent, and at 600,000 appends/s? The first attempts gave no answer; [these runs](where-the-time-goes.md#twelve-servers-on-the-last-commit) followed.

@@ -1,5 +1,7 @@
 # Generated catch-up scenarios
 
+The [final result](#final-result-21-of-40-fresh-seeds) is 21 of 40 fresh seeds, against a goal of 38.
+
 ## Problem
 
 Catch-up met its target in the scenarios that it was tuned on, and failed in ordinary variations of them. Each failure had led to one more
@@ -125,3 +127,69 @@ Each cell has the verdict, the seconds until in step, their ratio to the rooflin
 
 Of those 11 seeds, nine have ratios within 0.12 of each other. The new build is faster on 3009 and 3012, which had at most 1 s of steal on both builds. Its p99 is higher on six and lower on five.
 One run per seed cannot show a difference of a few milliseconds. Seeds 3009 and 3012 miss on both builds without steal, so the host alone does not explain the misses.
+
+## Final result: 21 of 40 fresh seeds
+
+**The goal of 38 in 40 is missed.** Seeds 5001 to 5045 ran at 1f44cc3f, in order and once each, after the [last changes](catch-up-tails.md). None had run before.
+The generator, the roofline and the verdict are unchanged. No older build ran on these seeds, so the rise from 6 of 21 mixes the changes with the luck of the seeds.
+
+Two ran at once, each on 8 reserved cores of a 32-vCPU EPYC whose other cores were busy, with `pacelog-lab survey --first-seed N --count 1 --data-dir /dev/shm`.
+CPU steal took 3.7% of those cores' time, and 1 to 12% per seed.
+
+| Met | Missed the p99 | Missed the time | Missed both | Failed or unfinished | Excluded, besides the 40 |
+|---|---|---|---|---|---|
+| **21** | 13 | 2 | 4 | 0 | 5 |
+
+34 of the 40 were in step within 1.5 times the roofline, and 23 held a p99 of 50 ms.
+
+Those that met the goal, as seed: time / roofline, p99 in ms. 5003: 1.29, 41. 5008: 1.18, 34. 5010: 1.35, 38. 5011: 1.17, 20. 5012: 0.53, 18. 5013: 1.08, 43. 5015: 0.52, 40. 5016: 1.41, 33. 5021: 1.26, 20. 5022: 0.51, 34. 5023: 1.09, 24. 5024: 1.24, 42. 5025: 1.28, 42. 5026: 0.41, 29. 5029: 1.02, 34. 5033: 1.35, 35. 5034: 1.42, 46. 5038: 1.13, 28. 5040: 0.44, 17. 5042: 0.89, 39. 5045: 1.18, 32.
+
+### The misses
+
+A producer keeps five batches per partition in flight. "Window limit" is the latency at which that allows the busiest stream's rate, computed from the scenario.
+Above it, single records wait for a response and then share a batch. The load generator merges no batches of several records, so those queue without bound.
+
+| Seed | Time / roofline | p99 (control), ms | Cause, as far as measured |
+|---|---|---|---|
+| 5004 | **1.57** | 2,343 (22) | Window limit 21 ms, unmerged. A replay raised the mean commit to 19 ms, and the queue grew from before the restart. Interrupted: two starts against a roofline of 5.4 s |
+| 5007 | 0.46 | 1,311 (14) | Window limit 21 ms, unmerged, beside a replay and a stalling node that kept two groups. The p99 was 1,212 ms before the restart. The two causes were not separated |
+| 5027 | **1.67** | 3,408 (27) | Window limit 19 ms, unmerged; the backfill raised the mean commit to that. Ending the bypass of 1,084 replicas took 5.5 s |
+| 5041 | 1.12 | 3,244 (8) | Window limit 16 ms, unmerged; mean commit 15 ms. The queue began with two replays, before the restart |
+| 5001 | 1.34 | 54 (28) | Window limit 11 ms; mean commit 24 ms. Two replays gave 53 ms before the restart |
+| 5002 | 1.26 | 59 (22) | Window limit 3 ms; mean commit 21 ms. Two replays gave 54 ms before the restart |
+| 5035 | 1.11 | 54 (26) | Window limit 6 ms; mean commit 18 ms |
+| 5037 | 1.34 | 61 (22) | Window limit 14 ms; mean commit 21 ms, on a link of 12 MiB/s. 9% steal |
+| 5019 | **2.42** | 54 (39) | Window limit 11 ms, and a round trip of 8 ms. Late commits held the sources' allowance at 0.35 to 0.40. Interrupted |
+| 5020 | **2.67** | 137 (33) | 1,420 groups, four tails, two replays and 12% steal. Late commits held the allowance at 0.26. The wiped node also wrote 209 MB of WAL |
+| 5028 | 0.51 | 69 (17) | Two replays on a link of 9 MiB/s: 139 ms before the restart |
+| 5036 | 0.79 | 58 (24) | Two replays on a link of 25 MiB/s: 73 ms before the restart |
+| 5031 | 1.14 | 55 (31) | Two replays: 48 ms before the restart |
+| 5039 | 0.47 | 53 (8) | Two replays and a stalling node: 46 ms before the restart |
+| 5043 | 1.40 | 56 (24) | Two replays: 49 ms before the restart |
+| 5044 | 0.37 | 53 (10) | One replay: 35 ms before the restart. A window has only 150 batches |
+| 5009 | 0.45 | 75 (8) | The sources still assumed 130 to 145 MB/s from the unlimited preload, for disks of 10. For one second, 10 to 20% of the commits missed |
+| 5032 | **1.53** | 29 (17) | Of 15.8 s, the start took 1.1, and the last 1% with the end of the bypass 2.0 |
+| 5030 | **198** | 15 (8) | The verdict's artifact: the first process had finished before it was killed, so the last roofline is 0.02 s. Both starts took 4.0 s, against the first roofline's 5.1. It counts as missed |
+
+The five excluded seeds, 5005, 5006, 5014, 5017 and 5018, have unmerged streams with window limits of 4 to 11 ms.
+
+### What stands in the way
+
+- **Leaders do not see the wait in the producer.** In the first nine rows, the busiest stream's window limit is near or below the mean commit. Leaders committed at least 99.6% of the appends within 50 ms there,
+  and in seven of them the allowance averaged over 0.85. The scheduler spends the latency budget up to the target, which such a producer does not have. A lower `latency.target` was not tried.
+- **Replays use that budget before a catch-up starts.** 12 of the 19 misses have one. In 10 of those, the p99 was 46 ms or more before any node returned.
+  [Counting the link's queue](catch-up-tails.md#what-failed) helped one such seed and slowed others.
+- **The end of the bypass** takes seconds with about 1,000 replicas, while the disk is not full: in seed 5027, 200 replicas a second at 14 of 26 MB/s.
+
+## Unthrottled disks
+
+2.5 GB of random records in 100 groups on tmpfs, beside 5,000 appends/s, with three nodes on three reserved cores each of the same busy host. Seconds from the process's start until `/readyz`, in three alternating runs:
+
+| Build | Seconds | Mean, GB/s | CPU steal over 32 vCPUs per run, s |
+|---|---|---|---|
+| 3c06bf10 | 3.9, 12.2, 5.0 | 0.64, 0.21, 0.50 | 5, 7, 59 |
+| 1f44cc3f | 2.1, 2.2, 2.9 | 1.21, 1.16, 0.87 | 18, 17, 24 |
+
+**The goal of 2 GB/s is missed,** by as much as [before](catch-up-bytes.md). The best half second reached 1.7 GB/s, and the first 0.2 to 0.5. The worst 1 s p99 of the new build was 20, 25 and 41 ms.
+
+`network_card_replacement` and `hot_groups_catch_up` were not run for this entry. The model of the former, `compacting-rack`, still took 22 to 23 s against a roofline of 13, before the last two changes.

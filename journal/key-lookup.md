@@ -69,10 +69,18 @@ with the same data and load, but on 11 reserved cores and with the data in memor
 | Six round trips | 4.2, 4.2, 4.4 | 7.9, 7.4, 9.4 |
 | Three | 3.5, 3.6, 3.5 | 6.3, 8.5, 7.6 |
 
-The goal of 10 ms is met on an idle disk, and beside appends in memory. The last change has not been measured on a disk, where the goal was missed by 1 to 2 ms before it.
+The final code (`3e71c97a`) then ran on the disk, on 16 reserved cores, while other jobs used the other cores and the disk. Steal is the share of those 16 cores' time that the host withheld.
 
-**The first lookup** took 3.1 to 4.8 s on the disk, and 2.5 to 3.2 s in memory. One goroutine reads and indexes the pages in turn. Only a stored index would remove that wait after a change of leader.
+| Run | Steal | Idle p50 | Idle p99 | p50 beside 10,000 appends/s | p99 | First lookup, s | CPU per append with the index |
+|---|---|---|---|---|---|---|---|
+| 1 | 1% | 3.5 | 5.4 | 4.3 | 7.3 | 2.6 | -1.3% |
+| 2 | 2% | 3.8 | 5.7 | 4.9 | 9.2 | 2.4 | +2.5% |
+| 3 | 3% | 4.0 | 6.3 | 5.5 | 10.3 | 3.6 | +2.1% |
 
-**Append CPU.** In the six runs on the disk, the nodes' CPU for each append rose by 6.2, 3.2, 2.9, 1.5, 0.8 and -0.6% with the index, which is near the noise. Profiles of 10 s give the index's own share
+The goal of a p99 of 10 ms is met on an idle disk. Beside appends, two runs meet it and one misses it by 0.3 ms. These runs did not alternate with the first table's, so the difference is not the last change's gain alone.
+
+**The first lookup** took 2.4 to 4.8 s on the disk, and 2.5 to 3.2 s in memory. One goroutine reads and indexes the pages in turn. Only a stored index would remove that wait after a change of leader.
+
+**Append CPU.** In the first six runs on the disk, the nodes' CPU for each append rose by 6.2, 3.2, 2.9, 1.5, 0.8 and -0.6% with the index, which is near the noise. Profiles of 10 s give the index's own share
 of all three nodes, while every record has a new key: 1.2% at 20,000 single records per second, and 5.4% at 60,000 per second in batches of 100. It costs about 1.1 µs for each record, of which
 the map takes 0.6 to 0.8. So the goal of 3% is missed for large batches. Only a group that was queried in the last hour pays, but any consumer can cause that, so the topic setting `key.lookup.enable` can refuse lookups.

@@ -172,3 +172,58 @@ Between those runs, both servers ran the steady cell:
 |---|---|---|
 | 993988e | 5.4 (contended host) / 4.4 / 4.1 | 191 / 184 / 187 |
 | d42749b | 3.8 / 3.6 / 4.0 | 183 / 175 / 172 |
+
+## Fifth round: real JSON streams, and Kafka's best quota
+
+The goal is a rack that is in step 5 times sooner than with Kafka's best replication quota for real JSON, and twice for random bytes unless the roofline forbids it. The best quota is the fastest one whose worst 5 s p99 is within 50 ms.
+
+**Both goals are met for producers that send one record per batch: at least 21 times for JSON, and 5.7 times for random bytes, against the quotas that were tried.** Without any quota, Kafka is 5 to 16 times slower for JSON and 1.1 to 1.3 times for random bytes, at a p99 of 400 to 640 ms.
+With batches of 16 records, which Kafka can compress, that factor was 3.5 for `bus`.
+
+### Method
+
+Three nodes of 2 vCPUs, with 2 more for the generator and Kafka's controller; 100 groups, 2,000 producers and 5,000 appends/s; 100 MiB/s and 1 Gbit/s per node. The data was on one ext4 file system on a loop device in memory.
+One node was killed, and missed 500 MB of values and 18 s of live load. Those 500 MB were written without limits, evenly to all groups, one record per batch. Every run passed the verification of all records.
+
+```sh
+sudo taskset -c 0-7 bench/compare.sh --cells rack --nodes 3 --cores 2 --groups 100 --rate 5000 --warm-up 5s --downtime 12s \
+  --backlog-mb 500 --data-dir /mnt --payload random --systems pacelog,kafka-quota --kafka-quota-mib 30
+#   JSON: --payload file:bus.json.records.zst --repeat-file --systems pacelog,kafka-zstd-quota
+```
+
+`bus`, `car` and `obd` are the [public JSON streams](columnar-blocks.md#data). A group receives a record again only after at least 1.6 MB of others, and a block holds at most 512 KiB.
+
+Entries are seconds until in step / worst 5 s p99 in ms. ‡ marks 61a62d62's runs and the Kafka runs between them, in which all processes shared 6 vCPUs (`--cores 0`). The other runs of pacelog are of a071b829, or of 68409b15 where marked °.
+† marks a run during which the VM's 32 vCPUs together waited more than 100 s for the host. Most others had 5 to 60 s.
+
+### Kafka's settings
+
+| Payload | Compression | No quota | 45 MiB/s | 40 | 30 | 20 |
+|---|---|---|---|---|---|---|
+| Random | None | 15.0/635 (1 GB) | | 26.5/68 | **36.3/49** | 59.3/47 |
+| `bus` | None | | 24.1/161 †‡ | | | |
+| | zstd | 8.1/455 | | | **27.8/136** † | |
+| `car` | zstd | 9.8/573 (1 GB) | | | | **27.6/70** |
+| `obd` | None | 9.7/406 | 24.3/111 †‡ | | 33.9/27 | |
+| | zstd | | | | **22.8/117** | |
+
+The bold settings were repeated. For JSON none of them holds 50 ms; the only setting that did, `obd` without compression at 30 MiB/s, is slower. So among these settings the ratios below are lower bounds. The search had one run per setting, and a quieter host or
+more cores per broker might hold 50 ms at a higher quota. No quota can be faster than the first column.
+
+### Alternating runs
+
+| Payload | Kafka | pacelog | Ratio of the times | Received MB, Kafka and pacelog |
+|---|---|---|---|---|
+| `bus` | 27.8/136 †, 28.0/70 | 1.2/10 °, 1.1/5, 1.1/11 ‡ | 23 to 25 | 601 and 63 |
+| `car` | 27.6/70, 28.9/60, 28.5/69 | 1.3/14, 1.2/6, 1.3/11 ‡ | 21 to 24 | 463 and 75 |
+| `obd` | 22.8/117, 22.9/115 | 0.8/39 †, 0.6/6, 0.7/10 †‡ | 28 to 38 | 499 and 15 |
+| Random | 36.3/49, 36.8/60, 36.7/54 | 6.4/10, 6.4/8, 6.4/8 ‡ | 5.7 | 853 and 607 |
+
+There was no time for Kafka's third runs of `bus` and `obd`. pacelog's other runs: `obd` 0.6/5 °; with 1 GB, `car` 1.9/11, and random bytes 11.7/10 ° and 13.3/7 °. The poll's resolution is 0.1 s.
+
+- **Starts.** The times include the start of the process. Kafka received its first 2 MiB after 2.8 to 4.3 s (5.2 on shared vCPUs), which covers the JVM, the registration and log recovery. pacelog took 0.3 to 0.6 s.
+  Without both starts, Kafka with no quota is 6.6 times slower for `bus`, 4.3 times for `car` and about 20 times for `obd`, and as fast for random bytes.
+- **The roofline for random bytes** is 590 MB over the 100 MB/s that live records leave of the disk, 5.9 s, and 10.9 s for 1 GB. pacelog takes 1.1 to 1.2 times that. Kafka's writeback is not limited, so only its link bounds it.
+  Being twice as fast as Kafka without a quota would take 7.5 s for 1 GB, which the roofline forbids.
+- **Kafka's latency before the kill** was 106 to 664 ms, because 5 s do not warm up a JVM. In the 5 s before the restart, after the backlog had been written, its p99 was 13 to 36 ms.
+- **Larger batches shrink the advantage.** With `--backlog-mb 4000 --backlog-batch 16`, `bus` took Kafka with zstd and no quota 16.6/295 ‡ for 1,280 MB, and pacelog 4.8/12 ‡ for 443 MB. That is one run each, and no quota was tried.

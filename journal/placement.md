@@ -136,6 +136,22 @@ An unmeasured group counts as a large one, so the first step starts four moves a
 A receiver that fills or fails before it votes is replaced: by the old voter if that may stay, otherwise like a repair. A receiver that is only restarting
 also counts as failed, and loses its partial copies. That wastes at most its moves in progress.
 
+## Moves that follow each other
+
+In two audit runs with repeated changes between 3 and 5 replicas, moves had not ended 90 s after the last fault. They do end. A leader that a joint membership removes waits for its minute. If the placement has
+changed meanwhile, its successor may be removed by the next step, and waits another.
+
+In virtual time, 5 or 7 nodes with 9 groups got 12 to 14 rounds of 2 to 6 s, each with a new placement, forced transfers and a fault. The figures are the time from the last fault until all groups had their placement.
+
+| Placements | Runs | Over 90 s | Longest |
+|---|---|---|---|
+| `--replicas` alternates between 5 and 3 | 64 | 0 | 60 s |
+| Random assignments of 5 and 3 nodes | 48 | 19 | 119 s |
+| **The same, and a successor that the placement keeps is preferred** | 48 | 6 | 114 s |
+
+In four of the last six, the second move replaced all three voters, so no such successor existed. The other two had one; the preference ranks below overload and quarantine, which is the probable cause.
+Waiving the minute for a removal was rejected: an operator's repeated commands would make the leader flap, and a joint membership serves meanwhile.
+
 ## Known limits
 
 - A new metadata leader measures for 10 minutes first, and does not know which groups moved recently.

@@ -53,6 +53,35 @@ It now ignores the minute if the node is overloaded, the group has had failing a
 The successor must have been better for 5 s and refuse no appends itself, as before. Groups leave only until the rest are served.
 In virtual time, with a disk that takes 800 ms per write, 15 of 16 flooded groups left within 15 s. With that disk on all nodes, none did.
 
+### It made groups flap
+
+The audit then moved a slow disk to the next node every 12 s under a flood, and a group changed its leader every 10 s ([audit.md](audit.md)). Each change was justified by itself.
+
+The table compares three rules in virtual time: three nodes, 24 groups, 30 kB per group every 500 ms for 50 s, with a pause of 2 s after each 10 s. A cell has the share of appends without an
+acknowledgement after 2 s, with writes of 600 and of 800 ms, and then the most changes of one group, including the election after a restart or kill. Each is one run.
+
+| Slow disk | Always waive the minute (317143a8) | Never (317143a8 reverted) | **Only after a stopped node or an operator** |
+|---|---|---|---|
+| On the next node every 12 s | 45, 51%; 3 | 47, 51%; 1 | 47, 51%; 1 |
+| The same after a restart of all nodes | 53, 50%; 4 | 39, 43%; 1 | 50, 42%; 2 |
+| On one node, after a restart of all | 10, 5%; 2 | 31, 32%; 2 | 10, 5%; 2 |
+| On one node, after another was killed | 6, 11%; 2 | 15, 16%; 2 | 6, 11%; 2 |
+
+The waiver gains where a lasting fault meets an election that did not judge the winner, as on the 12 servers. Against a moving fault it gains nothing in this table.
+So it now applies only if the previous change was `no leader at startup`, `leader unreachable`, `shutdown` or `operator`. Two changes for slowness are again a minute apart.
+
+With processes, the flapping did gain something, which virtual time had hidden. The audit's `moving-slow-disk` ran three times for 70 s, with both builds side by side on 12 cores of a shared host:
+
+| Of about 104,000 flood appends | Failed | Above 50 ms | Violations of the one-minute rule |
+|---|---|---|---|
+| Always waive (68409b15) | 780; 2,880; 150 | 49,890; 55,520; 46,190 | 35, 38, 37 |
+| **Only after a stopped node or an operator** | 2,200; 3,050; 2,110 | 44,940; 47,230; 41,430 | 0, 0, 0 |
+
+So the promise costs about 1,200 more failed appends per run, or 1.1% of them. An earlier variant of the scenario had 580 with the waiver, and 6,900 with ea1ff983, which differs in much else.
+On a saturated host the scenario shows nothing: no node is five times as fast as another, and no leader changes.
+
+Not built: letting the slow leader commit without its disk, as a full one does. It would need no leader change, but leaves a gap that its readers cannot pass, and does nothing for a starved processor.
+
 ## The spikes after a rack's return
 
 In the same run, the p99 rose to 3 to 5.5 s when a rack returned at 52 s, and again at 75 to 85 s. Only one leader moved from 45 to 60 s, and a source sent at most 6.5 MB/s of backfill.

@@ -51,9 +51,33 @@ Second, the groups with and without a replica on one slow node are offered 8 MB/
 **The cost:** the reported delay does not separate the disk from the processor, so a saturated follower's disk gets a longer queue. With three nodes, one down, and 60 groups that offer twice
 a follower's bandwidth, the p99 of quiet groups rose from 59 to 118 ms at 10 MiB/s, and from 181 to 312 ms at 3 MiB/s. That was preferred to losing up to five sixths of the goodput.
 
+## Groups that lag
+
+Beside a follower with a saturated disk, the first guess still held. Its groups were overdue for most of the time, and so outside the window. But each commit ended that,
+and the group's backlog then filled the window until it was overdue again, 200 ms later. One sample had 2 MB in flight and a queue of 158 ms; most others had under 25 kB and no queue.
+
+| Option | Outcome |
+|---|---|
+| A window per required follower | It needs a drain rate, a base latency and a fair queue for each. Not built |
+| Mark groups overdue sooner | Their bytes still return to the window with each commit. Not built |
+| A limit per group that halves when it is overdue | It would throttle a follower whose delay is no queue. Not built |
+| **For 2 s after a group was overdue while others committed, its bytes count against a second limit, and at most as half of the window** | Chosen (`admission/lagging_groups.go`). That limit equals the window, so such groups keep the room that they had |
+| Also keep their latency from starting a probe | The same figures. Not kept |
+
+The second experiment above for 8 s, with one run each in virtual time:
+
+| The slow node | Groups | Other groups' p99; p99.9, ms: before | After | Its groups' MB/s: before | After |
+|---|---|---|---|---|---|
+| Disk of 1 MiB/s | 48 | 134; 257 | 4; 10 | 0.67 | 0.74 |
+| | 240 | 102; 205 | 4; 8 | 0.62 | 0.86 |
+| Disk of 3 MiB/s | 48 | 165; 249 | 6; 82 | 2.25 | 2.24 |
+| | 240 | 53; 198 | 5; 11 | 2.55 | 2.59 |
+| Batches delayed by 150 ms | 48 | 33; 120 | 6; 25 | 7.43 | **7.05** |
+| | 240 | 5; 64 | 5; 7 | 7.77 | 7.77 |
+| Batches delayed by 60 ms | 48; 240 | At most 5; 6 | The same | 7.9 | 7.9 |
+
 ## What remains
 
-- The change has not run on real servers. Slow links were not tested, and a link's delay is not in the health report.
-- Beside a follower with a saturated disk, the first guess holds: other groups miss the latency target. A window per required follower would isolate them. It needs a drain rate, a base latency
-  and a fair queue for each follower, and was not built.
+- Neither change has run on real servers. Slow links were not tested, and a link's delay is not in the health report.
+- A group lags only once it has been overdue, so the first 200 ms of a fault still delay the others.
 - A leader gets no such allowance if all replicas are up and both followers are slow.

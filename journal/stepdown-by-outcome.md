@@ -139,6 +139,17 @@ preceded the bursts, at a generator lag of 36 ms. So the host is the probable ca
 On 12 cores, `slow_leader` passed twice (worst p99 16 and 31 ms) and `graceful_stop` once (25 ms), with 311d4218. With ea1ff983 on 8 cores beside two other runs, `graceful_stop` passed
 three times (31 to 37 ms), and `slow_leader` failed three times, with 120 to 158 ms before its fault and a generator that was 39 to 54 ms late.
 
+Later code failed `gray_rack` on a shared host with a load average of 50 to 130, and so did ea1ff983. One run each, not side by side:
+
+| Build | Load, cores | p99 in ms before the first stall | From 40 s | The generator's own lag, p99 in ms | CPU per append |
+|---|---|---|---|---|---|
+| 68409b15 | Full, 18 | 46 to 236 | 23 to 223 | 3 to 104 | 185 µs |
+| 8a59a946 | 40%, 11 | 81 to 722 | 46 to 210 | 13 to 205 | 293 µs |
+| ea1ff983 | 40%, 11 | 38 to 145 | 32 to 138 | 9 to 62 | 298 µs |
+
+Outside the stalls, the p99 was about three to four times the generator's lag in most windows of both builds. Each run changed 92 leaders, none twice. With the later builds, both faulty nodes led nothing 4 to 6 s after their first symptom.
+**These runs neither show the 50 ms nor exclude a regression of the tail.** `slow_leader` with 68409b15 on 10 cores failed only before its fault, with 85 ms; from 20 s its worst p99 was 47 ms.
+
 **Rolling restart**, six processes in three racks, 120 groups, 1,500 Zipf appends/s, `cluster rolling-restart`, one run. When the command ended, the first rack led everything.
 The second had its half after 21 s. From 73 s on, the busiest node had at most 1.10 times the mean traffic. No append failed.
 

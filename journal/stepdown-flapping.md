@@ -47,6 +47,29 @@ The 12-server run also moved groups from three machines that were really slower:
 let 1 of 40 seeds of the overloaded disks move a group. The two further seconds let the miss share move a quiet group first, through the same queue and to the node that
 then won the other elections. Such transfers now wait for the groups with slow commits.
 
+### Each remaining detector, switched off
+
+To see whether the outcome rule covers any of the rest, each was disabled alone, and 69 leadership tests of `test/sim` and `internal/node` were run. All pass with none disabled. **None could be deleted.**
+The last column is from reading the code.
+
+| Disabled | What fails | Why the miss share does not cover it |
+|---|---|---|
+| No commit for 2 s beside a faster majority | 6 tests, such as `TestLeaderThatCannotCommitStepsDownWithinItsMinute` | It is a forced stepdown, which must not wait for the minute or for a transfer |
+| A WAL write that stalls for 1 s | 3, such as `TestOnlyAHungWriteChangesTheLeaderAgainWithinAMinute` | Also forced |
+| Failing appends on an overloaded node | 2, such as `TestNearlyStoppedLeaderYieldsToBusyFollowers` | The outcome rule gives an overloaded node's groups only to peers with headroom |
+| A replica that admits nothing for a reason of its own | 2, such as `TestLeaderAtItsCompactionBoundYieldsOnlyToAFollowerThatCompacts` | The share is per node, and this node is not late |
+| Slow commits beside a voter with faster links | `TestGroupsLeaveADegradedUplinkOnceAndReturnAfterItsRepair` | The node's own load could explain its round trips, and a transfer would wait in the same queue |
+| A faster majority beyond a broken link | 2, such as `TestSlowLeaderYieldsToAMajorityBeyondItsLinks` | An unreachable peer reports no share |
+| Queueing beside a peer with half the traffic | None of them, but the scenario below | A node whose own traffic fills its link omits those misses, and does not balance either |
+
+The last looked deletable twice. No test with nodes needs it; only the planner's unit tests have its inputs. And `hot-groups.yaml` passed without it, at a p99 of 17 to 18 ms, because leaders now compress its telemetry until it fits the link.
+The scenario now uses random bytes. Three alternating runs each, on 5 cores of a shared host, of 450,000 appends:
+
+| | Leader changes | Median, ms | Appends above 50 ms | Failed |
+|---|---|---|---|---|
+| With the detector | 6, 6, 6 | 10, 9, 9 | 52,647; 46,156; 48,448 | 0 |
+| Without | 0 | 5,145; 5,177; 5,046 | 379,276; 378,871; 377,720 | 25,616; 26,913; 24,935 |
+
 ## Loss on client links
 
 The kernel counts each socket's data segments and retransmissions. Once a second, the Kafka server reads them for up to 2,048 connections that have had a new Produce response.

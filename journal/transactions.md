@@ -130,6 +130,22 @@ so it was also run with 1 ms. Its JVMs may still have been compiling after 24 s 
 
 A lone transaction takes 2.2 to 2.5 ms, of which the commit request is 0.7 to 0.9: the three commits in sequence are the limit.
 
+The final code (`3e71c97a`) ran alternately with Kafka, with the same durations, on 16 reserved cores while other jobs used the other cores and the disk. The cores were not consecutive,
+so a copy of the script chose them from a list. Steal is the share of their time that the host withheld. Each run read every record back once.
+
+| System | Steal, % | 1 producer, per second | Commit p99, ms | 200 producers, per second | Commit p99, ms | Whole transaction p99, ms |
+|---|---|---|---|---|---|---|
+| pacelog | 1, 5, 1 | 341, 289, 298 | 1.8, 2.4, 2.4 | 16,343, 14,333, 15,339 | 9.2, 10.4, 9.5 | 22, 23, 24 |
+| Kafka without fsync, backoffs of 1 ms | 2, 2, 1 | 101, 118, 159 | 4.1, 3.7, 1.9 | 1,821, 1,914, 2,516 | 20.7, 20.3, 12.8 | 320, 352, 259 |
+
+The worst run has 1.8 and 5.7 times Kafka's best. The lone producer is slower than in the first table, so the commit of that table (`a7e00f5f`) ran alternately with the final code,
+with 8 s of warm-up and 4 s for each figure. It shows no regression. It proves no gain either, because the older code's runs had more steal.
+
+| Commit | Steal, % | 1 producer, per second | Commit p99, ms | 200 producers, per second | Commit p99, ms |
+|---|---|---|---|---|---|
+| `a7e00f5f` | 5, 5, 2 | 191, 150, 251 | 4.7, 6.2, 2.8 | 8,736, 12,380, 10,333 | 19.3, 14.3, 15.0 |
+| `3e71c97a` | 2, 2, 1 | 414, 352, 367 | 1.8, 1.7, 1.8 | 10,790, 13,178, 10,165 | 15.0, 11.1, 18.1 |
+
 A plain append gains only tests of one attribute bit. The commit that added transactions (4e45e3c6) and its parent ran alternately under `pacelog bench --rate 40000` with 30 groups,
 on 3 nodes of 2 reserved cores with their data in memory. The nodes took 76.2, 76.3 and 74.7 µs of CPU for each append before, and 77.7, 75.2 and 72.0 after. The p50 was 2.4 to 2.5 ms before, and 2.3 to 2.6 after.
 

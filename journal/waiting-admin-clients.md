@@ -42,7 +42,7 @@ The others were rejected by argument:
 
 ## Decision
 
-The refusal stays, as a [known issue](../docs/known-issues.md#outages-and-delays): it costs a repeated call, whereas a wrong admission deletes records.
+The refusal stays, as a [known issue](../docs/known-issues.md#in-ordinary-use): it costs a repeated call, whereas a wrong admission deletes records.
 `TestAdminClientShortensTheRetentionOfANewTopicAtTheFirstAttempt` also asserts that a call fails at most once per node.
 
 Terraform's Kafka provider (`Mongey/terraform-provider-kafka`) uses sarama, but its source sends AlterConfigs to the controller, so its own changes share one connection. It was not run.

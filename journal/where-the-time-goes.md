@@ -126,9 +126,68 @@ Kafka's rack was in its ISRs 21.2 s after that outage of 60 s, its start include
 | The p99 is as before | Not within 42 s | After 13 s |
 | Lost; failed | None; 0.18% | None of 42.0 million; none |
 
+## The release: a rack away for 30 minutes
+
+Each column is one run at 300,000 appends/s of telemetry. The machines were the least disturbed 22 of 28, and 72 of 92, in a test of 20 s; that choice predicted little.
+
+| | 12 servers, 8fb686a2 | 60 servers, 61a62d62 |
+|---|---|---|
+| The rack; retained per group | 4 servers with 2,340 replicas; 32 MiB | 4 servers with 470 replicas; 128 MiB |
+| Fetched per server, after compaction | 1.5 to 1.6 GB | 0.98 GB |
+| **In step after; the limit** | **163 s; 7.5 s** | **14.8 s; 3.8 s** |
+| Each returning server: seconds, and the share of its time that the host took | 20 s, 4%; 69 s, 59%; 86 s, 61%; 163 s, 66% | 5.1 s, 15%; 6.6 s, 21%; 7.2 s, 29%; 14.8 s, 54% |
+| Counts for quorum: half of the replicas, the last | 31.5, 163 s | 1.1, 1.2 s |
+| The fastest returning server's cores: server, tunnel, taken by the host, idle | 30, 13, 4, 53% | 20, 21, 15, 44% |
+| Its disk: busy, MB/s | 37%, 145 | 48%, 224 |
+| While the rack was away: the median window's p50 and p99 | 84 ms, 3.3 s | 26, 338 ms |
+| Of that at the leader, p99; the echoes' p99 from the clients and between servers | 250 ms; 522, 56 ms | 50 ms; 477, 52 ms |
+| During the catch-up: p99 of the windows; at the leader | 218 ms to failures; 0.25 to 5 s | 120 to 202 ms; 30 to 40 ms |
+| Windows within 50 ms | None of 408 | None of 398 |
+| Failed appends | 1.4% | 0.03% |
+| Delivery to the tailing consumers, p99 | 256 s | 2.0 s |
+| Verified | 603 million records | 546 million |
+
+The limit is that of the first table: the start, and the bytes at 304 MB/s. **The order in which the servers finished is the order of their stolen time,** in both runs.
+
+On 60 servers, one of the 12 load machines lost 57% of its time and was stopped before it had finished reading back, so the figures cover 91.5% of the load. Its echoes are included, and its appends are not, which flatters the latency.
+The best load machine had a p99 of 122 ms over the whole run. Leaders left the starved servers 5,750 times, and the balancer made 7,000 changes, together one per group every five minutes.
+
+The run on 12 servers found that [lagging consumers stayed behind](lagging-consumers.md). Its failures fell from 9.5% to 1.4%, but on other machines, so that does not show what the change for slow followers gains.
+
+### Twelve servers on the release's code
+
+a0bec4e1 ran on 22 of the 72 machines, in this order, with 32 MiB retained. The hosts were more disturbed than in any earlier table: in each run they took 28 to 49% of the worst server's time.
+
+| A rack away for 60 s | In step, s | Before the kill: p50; p99 of the windows | Failed in the run | CPU per append, µs |
+|---|---|---|---|---|
+| a0bec4e1 | 11.7 | 65 to 74 ms; 0.3 to 1.9 s | 0.9% | 113 to 115 |
+| 3c06bf10, not verified | Not in 100 s | 0.3 s and more; failures | 80% | 114 to 201 |
+| Kafka, as above | 35.6 | 561 to 840 ms; failures | 2.4% | 133 to 150 |
+| a0bec4e1 again | 4.6, 6.6 and 15.3; **the fourth server crashed** | 75 to 80 ms; 0.6 to 1.5 s | 0.1% | 112 to 118 |
+
+[That crash](bugs/bug-early-flush-indexes-past-its-replicas.md) is fixed in 17ad7829. The consumers' p99 was still 72 and 11 s, against Kafka's 11 s, so the change for lagging consumers is not enough on starved hosts.
+
+**The run with a silent rack and a power loss says nothing about latency.** Five servers lost 35 to 59% of their time, and a fifth of the appends failed before any fault; 18% failed in all.
+After all servers had lost power within 11 s, they were in step in 23 s, and none of 37 million acknowledged records was lost.
+A run at 600,000 appends/s did not start, because a port of the preceding Kafka run was still in use.
+
+### Twelve servers on the last commit
+
+9473b931 has the product code of 17ad7829. It ran on the 22 least disturbed of 28 new machines, once per row, with every record verified. No server crashed.
+
+| Run | The worst server's steal at the start | Result |
+|---|---|---|
+| A rack is away for 60 s | 22% | **In step after 10.7 s; the limit is 2.0 s** for 326 MB. The servers took 5.7, 6.1, 6.6 and 10.8 s, with 0, 1, 5 and 26% of steal. The median window had a p50 of 56 ms and a p99 of 413 ms, and the catch-up's windows 243 to 1,548 ms. 4 of 42 million appends failed. The consumers' p99 was 3.1 s |
+| A rack is cut off for 35 s | 62% | The median rose from 43-63 to 108-149 ms. The p99 was 2.9 s or more before the fault and 7 s or more during it, so the run cannot show a recovery within 15 s |
+| Then all servers lose power within 9 s | | In step 24.8 s after the restart. None of 44 million acknowledged records was lost; 2.3% of the run's appends failed |
+| 600,000 appends/s for 30 s | 28% | 585,000/s were acknowledged at 69 to 74 µs each, with a median of 206 ms. 2.5% failed |
+
+In the second run, one starved server was enough for a p99 of seconds while all were up. 31374aba had done better in that scenario, on other machines; the two builds were not run side by side, so a regression is not excluded.
+
 ## What stands in the way
 
 - **50 ms cannot be shown on these machines at this load.** An append needs an echo from its client and one between servers. In the best window of any run at 300,000/s, those had a p99 of 31 and 18 ms, and appends 92 ms.
   The tunnel's one thread was 80% busy on a server.
 - **The loop is 68 to 100% busy** while its process uses 3 to 4 of 8 cores. Most of that is serial work, or time in which the host has taken the loop's core. With a rack away, the remaining servers have no reserve.
-- **A catch-up takes 1.8 to 4.4 times its limit.** That limit is an idle link's. What the tunnels carry beside the load was not measured, so it is unknown how much of the rest is the send window's.
+- **A catch-up takes 1.8 to 7 times its limit, and 22 times when three of four returning servers were starved.** That limit is an idle link's. What the tunnels carry beside the load was not measured, so it is unknown how much of the rest is the send window's.
+- **A server with a third of its cores fails appends while a rack is away,** because its groups have no other majority. Kafka fails appends on the same hosts, and 3c06bf10 collapses. Only machines with dedicated cores and a real network can show what remains.
