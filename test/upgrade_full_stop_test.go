@@ -103,7 +103,7 @@ func TestOlderReleaseUpgradesWithAllNodesStopped(t *testing.T) {
 			c.Kill(1, 2)
 			install(current)
 			c.Restart(1, 2, added)
-			for _, expected := range []version.Cluster{version.Cluster4, version.Cluster5} {
+			for _, expected := range []version.Cluster{version.Cluster4, version.NewestCluster} {
 				c.WaitUntilHealthy()
 				status, err := c.GetClient().GetStatus(t.Context())
 				require.NoError(t, err)

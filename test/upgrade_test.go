@@ -19,7 +19,9 @@ import (
 )
 
 // releasedCommits holds a commit of each release, by the newest cluster version that it supports.
-var releasedCommits = map[version.Cluster]string{version.Cluster2: "3d63ece", version.Cluster3: "ec953b9", version.Cluster4: "3c06bf10"}
+var releasedCommits = map[version.Cluster]string{
+	version.Cluster2: "3d63ece", version.Cluster3: "ec953b9", version.Cluster4: "3c06bf10", version.Cluster5: "68409b15",
+}
 
 func buildRelease(t *testing.T, clusterVersion version.Cluster) string {
 	releasedCommit := releasedCommits[clusterVersion]
@@ -50,7 +52,16 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 		t.Skip("builds the released version")
 	}
 	t.Parallel()
-	released, current := buildRelease(t, version.Cluster4), testcluster.GetBinary(t)
+	for _, releasedVersion := range []version.Cluster{version.Cluster4, version.Cluster5} {
+		t.Run(fmt.Sprint("version ", releasedVersion), func(t *testing.T) {
+			t.Parallel()
+			checkRollingUpgrade(t, releasedVersion)
+		})
+	}
+}
+
+func checkRollingUpgrade(t *testing.T, releasedVersion version.Cluster) {
+	released, current := buildRelease(t, releasedVersion), testcluster.GetBinary(t)
 	cluster, install := startRelease(t, released)
 	c := startLoad(t, cluster)
 	restartWithBacklog := func(id ids.Node, binary string) {
@@ -68,7 +79,7 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 		restartWithBacklog(id, current)
 		if id < 3 {
 			_, err := c.GetNodeClient(1).FinalizeUpgrade(t.Context())
-			require.ErrorContains(t, err, "supports cluster version 4, not 5")
+			require.ErrorContains(t, err, fmt.Sprintf("supports cluster version %d, not 6", releasedVersion))
 			restartWithBacklog(3, released) // it fetches from upgraded nodes
 		}
 		topic := fmt.Sprint("after-", id)
@@ -86,11 +97,15 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 				})
 			}
 		}
-		require.Error(t, newTransactionalClient(cluster, "id", topic, kgo.RetryTimeout(time.Second)).BeginTransaction())
+		if releasedVersion < version.Cluster5 {
+			require.Error(t, newTransactionalClient(cluster, "id", topic, kgo.RetryTimeout(time.Second)).BeginTransaction())
+		} else {
+			runTransaction(t, newTransactionalClient(cluster, "id", topic, kgo.RecordPartitioner(kgo.ManualPartitioner())), kgo.TryAbort, "k=aborted")
+		}
 		require.Equal(t, formatNumberedLines(0, 100), c.MustRun("", "consume", topic))
 		c.RequireEqualReplicas()
 	}
-	require.Equal(t, "The cluster version is 5.\n", c.MustRun("", "cluster", "finalize-upgrade"))
+	require.Equal(t, "The cluster version is 6.\n", c.MustRun("", "cluster", "finalize-upgrade"))
 	// The groups of after-1 were created while two nodes ran the release.
 	transactional := newTransactionalClient(cluster, "id", "after-1", kgo.RecordPartitioner(kgo.ManualPartitioner()))
 	runTransaction(t, transactional, kgo.TryAbort, "k=aborted")

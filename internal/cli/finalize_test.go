@@ -23,9 +23,9 @@ func TestFinalizationThroughAnEarlierReleaseFails(t *testing.T) {
 	exitCode, stdout, stderr := finalizeUpgrade(version.Cluster3)
 	require.Equal(t, exitError, exitCode)
 	require.Empty(t, stdout)
-	require.Contains(t, stderr, "the cluster version is 3, not 5")
+	require.Contains(t, stderr, "the cluster version is 3, not 6")
 
 	exitCode, stdout, _ = finalizeUpgrade(version.NewestCluster)
 	require.Zero(t, exitCode)
-	require.Equal(t, "The cluster version is 5.\n", stdout)
+	require.Equal(t, "The cluster version is 6.\n", stdout)
 }

@@ -181,8 +181,8 @@ func TestNoPrefixOfTheCompactedLogDeletesALiveGroup(t *testing.T) {
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	_, err := NewCatalog().Apply([]batch.Record{newRecord(kindFormat, "", []byte("6"))})
-	require.ErrorContains(t, err, "this build reads formats up to 5")
+	_, err := NewCatalog().Apply([]batch.Record{newRecord(kindFormat, "", []byte("7"))})
+	require.ErrorContains(t, err, "this build reads formats up to 6")
 }
 
 func FuzzApply(f *testing.F) {

@@ -40,7 +40,7 @@ func TestFinalizationNeedsEveryMemberAndEndsRollbacks(t *testing.T) {
 	t.Parallel()
 	s := newScenarioOfLastRelease(t)
 	s.restartWithVersion(version.NewestCluster, s.leader, s.second)
-	require.ErrorContains(t, s.finalizeUpgrade(s.leader), "supports cluster version 4, not 5")
+	require.ErrorContains(t, s.finalizeUpgrade(s.leader), "supports cluster version 4, not 6")
 
 	s.restartWithVersion(version.NewestCluster, s.third)
 	s.appendKeys("a")

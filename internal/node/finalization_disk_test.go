@@ -22,7 +22,7 @@ func TestFinalizationIsRefusedWhileADiskIsFull(t *testing.T) {
 	s.restartWithVersion(version.NewestCluster, s.members...)
 	s.fillToReserve(s.third)
 	for _, m := range s.members {
-		require.ErrorContains(t, s.finalizeUpgrade(m), fmt.Sprintf("node %d may be unable to store cluster version 5", s.third.id))
+		require.ErrorContains(t, s.finalizeUpgrade(m), fmt.Sprintf("node %d may be unable to store cluster version 6", s.third.id))
 	}
 	s.third.setDiskFull(false)
 	s.runFor(3 * time.Second)

@@ -20,14 +20,14 @@ func TestNewerDataFormatIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			member := startTestCluster(t).members[0]
 			for _, directory := range []string{"/", member.node.directory.GetIncarnationDirectory(member.node.directory.GetIncarnation())} {
-				require.NoError(t, vfs.WriteSmallFile(member.fs, path.Join(directory, datadir.IdentityFileName), []byte(`{"node": "changed", "format": 6}`)))
+				require.NoError(t, vfs.WriteSmallFile(member.fs, path.Join(directory, datadir.IdentityFileName), []byte(`{"node": "changed", "format": 7}`)))
 			}
 			if !hasRootIdentity {
 				require.NoError(t, member.fs.Remove("/"+datadir.IdentityFileName))
 			}
 			before := member.fs.GetUsage().WrittenBytes
 			require.EqualError(t, member.open(),
-				"read data directory /: stored data has a newer format than this build supports: version 6, supported 5; run the newer build again")
+				"read data directory /: stored data has a newer format than this build supports: version 7, supported 6; run the newer build again")
 			require.Equal(t, before, member.fs.GetUsage().WrittenBytes)
 		})
 	}

@@ -28,7 +28,7 @@ func (r *Replica) ProposeClusterVersion(target version.Cluster) {
 	}
 	var w wire.Writer
 	w.PutUint(uint64(target))
-	if target >= version.Cluster5 && r.state.groupCountTerm == r.GetTerm() {
+	if r.proposedClusterVersion < version.Cluster5 && target >= version.Cluster5 && r.state.groupCountTerm == r.GetTerm() {
 		w.PutField(groupCountTermTag, func(field *wire.Writer) { field.PutUint(r.state.groupCountTerm) })
 	}
 	r.consensus.Propose(raft.Entry{Kind: entryClusterVersion, Time: r.host.GetWallTime().UnixMilli(), Data: w.Buffer})
@@ -39,7 +39,10 @@ func (r *Replica) applyClusterVersion(entry *raft.Entry) {
 	s := &r.state
 	previous := s.GetClusterVersion()
 	reader := wire.Reader{Buffer: entry.Data}
-	if s.clusterVersion = max(s.clusterVersion, version.Cluster(reader.GetUint())); s.usesTaggedFields() {
+	target := version.Cluster(reader.GetUint())
+	// The replicas have had equal bounds since version.Cluster5, so a later version keeps them.
+	keepsBounds := previous >= version.Cluster5 && target > version.Cluster5
+	if s.clusterVersion = max(s.clusterVersion, target); s.usesTaggedFields() && !keepsBounds {
 		r.discardSequenceBounds(entry)
 	}
 	for tag, field := range reader.GetFields() {

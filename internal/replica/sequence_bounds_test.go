@@ -254,3 +254,12 @@ func TestSharedStateIncludesAnUncommittedGroupCount(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 3, shared.replica.state.GroupCount.Number)
 }
+
+func TestUpgradeFromVersion5KeepsTheSequenceBounds(t *testing.T) {
+	h := newGrownLeaderAtVersion(t, 3, version.Cluster5)
+	h.ProposeClusterVersion(version.Cluster6)
+	h.commit()
+	require.Equal(t, version.Cluster6, h.GetState().GetClusterVersion())
+	_, _, err := h.ResolvePreviousAppend(&NamedProducer{Name: "truck", Sequence: 199, GroupCount: 3, LastMappedGroupCount: 1}, 0)
+	require.NoError(t, err)
+}

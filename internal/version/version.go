@@ -4,9 +4,9 @@ package version
 import "runtime/debug"
 
 // Release is the version of the latest entry in CHANGELOG.md.
-const Release = "0.5.0"
+const Release = "0.6.0"
 
-// Get returns Release, followed by the commit if the build recorded it: 0.5.0+1a2b3c4d.
+// Get returns Release, followed by the commit if the build recorded it: 0.6.0+1a2b3c4d.
 func Get() string {
 	version := Release
 	info, _ := debug.ReadBuildInfo()

@@ -123,7 +123,7 @@ func drawProfile(random *rand.Rand) profile {
 	p.readInterval = p.duration / 400
 	p.faults, p.operations = drawSubset(random, faults), drawSubset(random, listOperations())
 	p.alternatesWALBypass = random.IntN(3) == 0
-	p.initialClusterVersion = drawElement(random, version.Cluster4, version.Cluster4, 0, 0, 0)
+	p.initialClusterVersion = drawElement(random, version.Cluster4, version.Cluster5, 0, 0, 0)
 	p.evictsProducers = random.IntN(3) == 0
 	p.alternatesDeferral = random.IntN(3) == 0
 	p.balancesEagerly = random.IntN(4) == 0

@@ -48,7 +48,7 @@ func TestKafkaSecurityTools(t *testing.T) {
 		{"ConfigCommand", "--alter --user billing --client-defaults --add-config producer_byte_rate=1024,consumer_byte_rate=2048", `Completed`, false},
 		{"ConfigCommand", "--alter --user billing --client-defaults --delete-config consumer_byte_rate", `Completed`, false},
 		{"ConfigCommand", "--describe --entity-type users --entity-type clients", `user-principal 'billing', the default client-id are producer_byte_rate=1024.0\n`, false},
-		{"FeatureCommand", "describe", `pacelog.version\s+SupportedMinVersion: 4\s+SupportedMaxVersion: 5\s+FinalizedVersionLevel: 5`, false},
+		{"FeatureCommand", "describe", `pacelog.version\s+SupportedMinVersion: 4\s+SupportedMaxVersion: 6\s+FinalizedVersionLevel: 6`, false},
 		{"FeatureCommand", "downgrade --feature pacelog.version=4", `can only rise`, true},
 	})
 	acls := cluster.MustRun("", "acl", "list")
