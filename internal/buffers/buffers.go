@@ -1,4 +1,4 @@
-// Package buffers allocates memory that its caller overwrites at once, and prefetches memory.
+// Package buffers allocates memory that its caller overwrites at once.
 package buffers
 
 import (

@@ -10,15 +10,6 @@ import (
 type decoder struct {
 	literals buffer // the plain ones, then the numeric ones
 	output   buffer
-
-	usesAssembly bool
-}
-
-// decoderState is how far the operations have got.
-type decoderState struct {
-	cursors [2]int // the positions of the next plain and numeric literal
-	// The positions in the operations, the output and the dictionary.
-	next, size, position int
 }
 
 // Decode returns the input of encoded in a new allocation.
@@ -26,7 +17,6 @@ func (d *Dictionary) Decode(encoded []byte) ([]byte, error) {
 	if len(encoded) < checksumBytes {
 		return nil, ErrMalformed
 	}
-	d.prefetch()
 	state := decoderPool.Get().(*decoder)
 	defer decoderPool.Put(state)
 	r := wire.Reader{Buffer: encoded[checksumBytes:]}
@@ -72,12 +62,8 @@ func (d *decoder) unpackNumeric(start int, packed []byte) {
 
 // runOperations returns nil for an invalid operation. cursors are the positions of the next plain and numeric literal.
 func (d *decoder) runOperations(dictionary *Dictionary, operations []byte, cursors [2]int) (raw []byte, ends [2]int) {
-	state, padded := decoderState{cursors: cursors, size: headBytes, position: headBytes}, dictionary.padded
-	if d.usesAssembly {
-		runValidOperations(d, padded, operations, &state)
-	}
-	cursors, size, position := state.cursors, state.size, state.position
-	for next := state.next; next+1 < len(operations); next += 2 {
+	size, position, padded := headBytes, headBytes, dictionary.padded
+	for next := 0; next+1 < len(operations); next += 2 {
 		operation := int(operations[next]) | int(operations[next+1])<<8
 		kind, literalBytes, matchBytes, shift := operation&1, operation>>1&maxLiteralBytes, operation>>6&maxMatchBytes, operation>>12
 		position += literalBytes + shift - maxShift

@@ -22,8 +22,6 @@ import (
 	"sync"
 
 	"github.com/zeebo/xxh3"
-
-	"pacelog/internal/buffers"
 )
 
 const (
@@ -42,9 +40,6 @@ const (
 	// The 16 characters from firstNumeric on are numeric: "-./0123456789:;<".
 	firstNumeric = '-'
 	eachByte     = 0x0101010101010101
-
-	// maxPrefetchedBytes of a dictionary are loaded before their use. A node has too many for its caches.
-	maxPrefetchedBytes = 2 << 10
 
 	// paddingBytes follow every buffer, because loads and copies have fixed sizes.
 	paddingBytes = 64
@@ -69,8 +64,6 @@ func NewDictionary(content []byte) *Dictionary {
 
 // GetContent returns the bytes that NewDictionary copied.
 func (d *Dictionary) GetContent() []byte { return d.padded[:len(d.padded)-paddingBytes] }
-
-func (d *Dictionary) prefetch() { buffers.Prefetch(d.padded[:min(len(d.padded), maxPrefetchedBytes)]) }
 
 // buffer can be indexed by any uint16 without a bounds check.
 type buffer [bufferBytes]byte
@@ -115,6 +108,6 @@ func hashBody(raw []byte) uint64 { return xxh3.Hash(raw[headBytes:]) }
 
 // Pooled buffers hold bytes of earlier inputs, from any topic. No result may depend on those.
 var (
-	encoderPool = sync.Pool{New: func() any { return newEncoder(canRunAssembly) }}
-	decoderPool = sync.Pool{New: func() any { return &decoder{usesAssembly: canRunAssembly} }}
+	encoderPool = sync.Pool{New: func() any { return new(encoder) }}
+	decoderPool = sync.Pool{New: func() any { return new(decoder) }}
 )

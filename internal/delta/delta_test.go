@@ -122,21 +122,19 @@ func FuzzRoundTrip(f *testing.F) {
 		content := slices.Concat(buildPosition(random), buildLogLine(random))
 		f.Add(content, editRandomly(random, content))
 	}
-	encoders := [2]*encoder{newEncoder(canRunAssembly), newEncoder(false)}
+	e := new(encoder)
 	f.Fuzz(func(t *testing.T, content, raw []byte) {
 		if !isSupported(raw) || !isSupported(content) {
 			return
 		}
 		x := newIndex(content)
-		var encodings [3][]byte
-		for i, stale := range []byte{0, '5', 0} {
-			e := encoders[i/2]
+		var encodings [2][]byte
+		for i, stale := range []byte{0, '5'} {
 			copy(e.input[len(raw):], bytes.Repeat([]byte{stale}, 4*paddingBytes))
 			e.findOperations(x, raw)
 			encodings[i] = Draft{x, hashBody(raw), e.buildBody(MaxRawBytes)}.addHead(raw)
 		}
 		require.Equal(t, encodings[0], encodings[1], "the encoding depends on an earlier input")
-		require.Equal(t, encodings[0], encodings[2], "the encoding differs without assembly")
 		if encodings[0] != nil {
 			decoded, err := x.dictionary.Decode(encodings[0])
 			require.NoError(t, err)
@@ -145,13 +143,12 @@ func FuzzRoundTrip(f *testing.F) {
 	})
 }
 
-// No output may include bytes that an earlier input has left in the decoder, whatever the checksum. Only the used
-// decoder runs assembly.
+// No output may include bytes that an earlier input has left in the decoder, whatever the checksum.
 func FuzzDecode(f *testing.F) {
 	random := rand.New(rand.NewPCG(1, 2))
 	content := buildPosition(random)
 	f.Add(content, newIndex(content).encodeBody(buildPosition(random), MaxRawBytes).buffer[maxPrefixBytes:])
-	clean, used, stale := new(decoder), &decoder{usesAssembly: canRunAssembly}, bytes.Repeat([]byte{0xa5}, len(buffer{}))
+	clean, used, stale := new(decoder), new(decoder), bytes.Repeat([]byte{0xa5}, len(buffer{}))
 	f.Fuzz(func(t *testing.T, content, body []byte) {
 		*clean = decoder{}
 		copy(used.literals[:], stale)

@@ -3,8 +3,6 @@ package delta
 import (
 	"bytes"
 	"encoding/binary"
-
-	"pacelog/internal/buffers"
 )
 
 // maxPrefixBytes is the most that precedes the body.
@@ -20,8 +18,6 @@ type Draft struct {
 // encodeBody takes between headBytes and MaxRawBytes. It decodes its result and compares that with raw, so a defect of
 // the codec costs only compression.
 func (x *index) encodeBody(raw []byte, maxBytes int) Draft {
-	x.dictionary.prefetch()
-	buffers.Prefetch(x.positions[:min(len(x.positions), maxPrefetchedBytes)])
 	e := encoderPool.Get().(*encoder)
 	defer encoderPool.Put(e)
 	e.findOperations(x, raw)

@@ -47,13 +47,6 @@ type encoder struct {
 	operations     buffer
 	operationBytes int
 	verifier       decoder
-	usesAssembly   bool
-}
-
-func newEncoder(usesAssembly bool) *encoder {
-	e := &encoder{usesAssembly: usesAssembly}
-	e.verifier.usesAssembly = usesAssembly
-	return e
 }
 
 // match is a position in the input and one in the dictionary from which both have the same bytes.
@@ -65,11 +58,6 @@ func (e *encoder) findOperations(x *index, raw []byte) {
 	padded := x.dictionary.padded
 	// The previous match ended at done in the input, and at expected in the dictionary.
 	for done, expected := headBytes, headBytes; done < len(raw); {
-		if e.usesAssembly {
-			if done, expected = addShortOperations(e, x, len(raw), done, expected); done == len(raw) {
-				return
-			}
-		}
 		// Most differences are one number in place of another, which needs no search.
 		found, kind := match{skipNumeric(e.input[:], done), skipNumeric(padded, expected)}, 1
 		if !haveEqualPrefix(e.input.loadWord(found.start), loadWord(padded, found.position), minResumeBytes) ||

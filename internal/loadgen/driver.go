@@ -45,9 +45,6 @@ type Driver interface {
 	Read(ctx context.Context, positions map[int]int64, visit Visitor) error
 }
 
-// Prefetcher is a Driver that wants to know of a Send while its records are being generated, to hide its cache misses.
-type Prefetcher interface{ PrefetchStream(index int) }
-
 // Outcome is what is known about an append that was not acknowledged.
 type Outcome uint8
 

@@ -29,8 +29,7 @@ const (
 type Runner struct {
 	config       Config
 	driver       Driver
-	prefetcher   Prefetcher // the driver, or nil
-	run          uint32     // distinguishes this run's records from all others in the topic
+	run          uint32 // distinguishes this run's records from all others in the topic
 	startTime    time.Time
 	stopTime     atomic.Int64 // since startTime
 	startOffsets []int64
@@ -78,7 +77,6 @@ func Start(ctx context.Context, driver Driver, config Config) (*Runner, error) {
 	config.Seed = cmp.Or(config.Seed, rand.Uint64())
 	r := &Runner{config: config, driver: driver, run: rand.Uint32()}
 	r.stopTime.Store(math.MaxInt64)
-	r.prefetcher, _ = driver.(Prefetcher)
 	r.fileCursors = newFileCursors(config.Workloads, r.run, driver.GetGroupCount())
 	for index := range config.Workloads {
 		r.sources = append(r.sources, newSource(r, index, r.getGeneratorCount(&config.Workloads[index])))

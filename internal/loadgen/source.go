@@ -223,9 +223,6 @@ func (g *generator) preload(ctx context.Context, batchCount int64) {
 
 func (g *generator) send(position, filePosition int, scheduled time.Duration, isMeasured bool) {
 	s, runner := g.source, g.source.runner
-	if runner.prefetcher != nil {
-		runner.prefetcher.PrefetchStream(s.keyStreams[g.keys[position]])
-	}
 	request := s.appendPool.Get().(*Append)
 	request.key = g.keys[position]
 	request.firstSequence = g.nextSequences[position]

@@ -19,7 +19,6 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl"
 	"golang.org/x/sync/errgroup"
 
-	"pacelog/internal/buffers"
 	"pacelog/internal/loadgen"
 	"pacelog/internal/loadgen/pipeline"
 	"pacelog/internal/retry"
@@ -199,9 +198,6 @@ func (d *Driver) initProducers(ctx context.Context, count int) ([]*kmsg.InitProd
 	}
 	return producers, group.Wait()
 }
-
-// PrefetchStream implements loadgen.Prefetcher.
-func (d *Driver) PrefetchStream(index int) { buffers.PrefetchValue(d.streams[index]) }
 
 // Send implements loadgen.Driver.
 func (d *Driver) Send(request *loadgen.Append) {

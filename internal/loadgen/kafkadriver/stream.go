@@ -10,7 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"pacelog/internal/buffers"
 	"pacelog/internal/loadgen"
 )
 
@@ -222,7 +221,6 @@ func (s *stream) scheduleCheck(now time.Time) {
 }
 
 func (s *stream) takeBatch(now time.Time) *batch {
-	buffers.PrefetchValue(s.connection) // while the request is encoded
 	b := &batch{stream: s, createTime: now}
 	b.appends = b.firstAppend[:0]
 	size := 0

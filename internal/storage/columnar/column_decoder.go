@@ -17,7 +17,7 @@ func (c *cursor) takeValue() uint64 {
 // column holds decoded values. With predictContext, they are differences or codes, because contexts are known only as
 // records are written.
 type column struct {
-	cursor            // first, for the assembly
+	cursor
 	contexts []uint64 // for each context, whether it has occurred and its last value
 	firsts   cursor
 	newIndex uint64 // the reference that codeNew stands for

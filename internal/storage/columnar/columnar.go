@@ -47,7 +47,7 @@ var (
 
 var (
 	encoderPool = sync.Pool{New: func() any { return newEncoder() }}
-	decoderPool = sync.Pool{New: func() any { return newDecoder() }}
+	decoderPool = sync.Pool{New: func() any { return new(decoder) }}
 )
 
 // Limit lets an encoding cover only a prefix of its input. The zero Limit covers all of it.

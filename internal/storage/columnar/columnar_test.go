@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,21 +37,8 @@ func checkRoundTrip(t require.TestingT, raw []byte) (encoded []byte) {
 	decoded, err := AppendDecoded([]byte(prefix), encoded[len(prefix):], rawBytes)
 	require.NoError(t, err)
 	require.True(t, prefix+string(raw) == string(decoded))
-	portable := portableEncoders.Get().(*encoder)
-	_, err = portable.addBatches(raw, Limit{})
-	require.NoError(t, err)
-	body, err := portable.appendBody([]byte(prefix), len(raw))
-	require.NoError(t, err)
-	require.True(t, bytes.Equal(body, encoded[:len(encoded)-checksumBytes]), "the encoding differs without assembly")
-	output, portableDecoder := make([]byte, len(raw)+SlackBytes), new(decoder)
-	require.NoError(t, portableDecoder.decode(output, body[len(prefix):]))
-	require.True(t, bytes.Equal(raw, output[:len(raw)]), "the output differs without assembly")
-	portable.reset()
-	portableEncoders.Put(portable)
 	return encoded[len(prefix):]
 }
-
-var portableEncoders = sync.Pool{New: func() any { return &encoder{inference: newInference()} }}
 
 func TestSizeIsNearEntropy(t *testing.T) {
 	const recordCount = 1600
@@ -79,7 +65,6 @@ func TestColumnsRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		writer := columnEncoder{contextCount: 1 + random.IntN(9)}
-		writer.usesAssembly = canRunAssembly && random.IntN(2) == 0
 		numbers := make([]sample, random.IntN(2<<random.IntN(12)))
 		references, indexes := slices.Clone(numbers), map[uint64]uint64{}
 		shift, spread, multiplier := random.IntN(65), 1+random.IntN(64), pickOne(random, 1, 1000, random.Uint64())
@@ -99,7 +84,6 @@ func TestColumnsRoundTrip(t *testing.T) {
 		writer.writeNumbers(numbers)
 		writer.writeReferences(references)
 		reader := columnDecoder{contextCount: writer.contextCount, valueBudget: writer.valueCount}
-		reader.usesAssembly = canRunAssembly && random.IntN(2) == 0
 		reader.setInput(writer.getBytes())
 		numberColumn, referenceColumn := reader.readNumbers(), reader.readReferences()
 		require.False(t, reader.hasFailed)

@@ -52,12 +52,6 @@ type decoder struct {
 	stringBuffer []byte // the strings that were written as documents
 }
 
-func newDecoder() *decoder {
-	d := new(decoder)
-	d.usesAssembly = canRunAssembly
-	return d
-}
-
 // reset drops the references to input and output, and returns the number of elements whose capacity remains.
 func (d *decoder) reset() int {
 	clear(d.edges)

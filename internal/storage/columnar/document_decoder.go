@@ -13,36 +13,26 @@ func (d *decoder) writeDocument(field *decodedField, position int) int {
 	}
 	output := d.output
 	for {
-		var reference uint64
-		if d.usesAssembly {
-			if field, position, reference = writeEdges(d, field, position); d.edgeBudget < 0 {
-				return d.fail()
-			}
-		} else {
-			choice := uint64(0)
-			if len(field.edges) > 1 {
-				if field.leadingCount--; field.leadingCount < 0 {
-					choice = field.choices.takeReference(d.context)
-				}
-			}
-			if d.edgeBudget--; d.edgeBudget < 0 || choice >= uint64(len(field.edges)) {
-				return d.fail()
-			}
-			edge := &field.edges[choice]
-			if position+len(edge.literal) > d.limit {
-				return d.fail()
-			}
-			if len(edge.literal) <= shortBytes {
-				copyShort(output[position:position+shortBytes], edge.short[:])
-			} else {
-				copy(output[position:], edge.literal)
-			}
-			position += len(edge.literal)
-			if field = edge.target; field != nil && field.kind == kindString {
-				reference = field.values.takeReference(d.context)
+		choice := uint64(0)
+		if len(field.edges) > 1 {
+			if field.leadingCount--; field.leadingCount < 0 {
+				choice = field.choices.takeReference(d.context)
 			}
 		}
-		if field == nil {
+		if d.edgeBudget--; d.edgeBudget < 0 || choice >= uint64(len(field.edges)) {
+			return d.fail()
+		}
+		edge := &field.edges[choice]
+		if position+len(edge.literal) > d.limit {
+			return d.fail()
+		}
+		if len(edge.literal) <= shortBytes {
+			copyShort(output[position:position+shortBytes], edge.short[:])
+		} else {
+			copy(output[position:], edge.literal)
+		}
+		position += len(edge.literal)
+		if field = edge.target; field == nil {
 			d.depth--
 			return position
 		}
@@ -65,7 +55,7 @@ func (d *decoder) writeDocument(field *decodedField, position int) int {
 				position += formatDecimal(getWindow(output, position), value, uint(scale), uint(minScale))
 			}
 		case kindString:
-			position = d.writeReference(field, position, reference)
+			position = d.writeReference(field, position, field.values.takeReference(d.context))
 		case kindVarint:
 			position += binary.PutUvarint(output[position:], field.values.takeNumber(d.context))
 		case kindNested:

@@ -9,16 +9,10 @@ const noMatch = -1
 // maxStepCount bounds the memory of the columns. Documents beyond that many values in a block stay opaque.
 const maxStepCount = 1 << 18
 
-// minAssemblyBytes is the remainder of a document from which a call of followKnownEdges repays its setup.
-const minAssemblyBytes = 24
-
 // addDocument adds the path of document from current, and extends the schema where it has none.
 func (e *encoder) addDocument(current *field, document span) {
 	data, position := e.raw[:document.end], document.start
 	for current != nil {
-		if e.usesAssembly && current.kind != kindNested && len(data)-position >= minAssemblyBytes {
-			current, position = followKnownEdges(e, current, position, len(data))
-		}
 		choice, end := current.likelyEdge, noMatch
 		if e.stepCount++; e.stepCount > maxStepCount && position < len(data) {
 			choice, end = e.followRestEdge(current, data, position)

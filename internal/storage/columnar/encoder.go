@@ -117,11 +117,7 @@ type encoder struct {
 	body         []byte
 }
 
-func newEncoder() *encoder {
-	e := &encoder{inference: newInference()}
-	e.usesAssembly = canRunAssembly
-	return e
-}
+func newEncoder() *encoder { return &encoder{inference: newInference()} }
 
 // reset drops the references to the input, and returns the number of samples whose capacity remains.
 func (e *encoder) reset() (capacity int) {

@@ -79,7 +79,6 @@ type entropyEncoder struct {
 	valueSymbols []uint8
 	encodings    [symbolCount]symbolEncoding
 	nextStates   [maxTableSize]uint16
-	usesAssembly bool
 }
 
 // buildDistribution prepares writeValues for values of at most width bits, and returns about how many bits it takes.
@@ -89,14 +88,10 @@ func (e *entropyEncoder) buildDistribution(values []uint64, width uint) int {
 	// Two histograms halve the chain of dependent increments in a run of one symbol.
 	var histograms [2][symbolCount]int32
 	valueSymbols := e.valueSymbols[:len(values)]
-	if e.usesAssembly {
-		countSymbols(valueSymbols, values, precision, &histograms)
-	} else {
-		for index, value := range values {
-			symbol := getSymbol(value, precision)
-			valueSymbols[index] = symbol
-			histograms[index&1][symbol]++
-		}
+	for index, value := range values {
+		symbol := getSymbol(value, precision)
+		valueSymbols[index] = symbol
+		histograms[index&1][symbol]++
 	}
 	counts, usedCount := &histograms[0], uint64(0)
 	e.precision, e.first = precision, symbolCount
@@ -185,9 +180,7 @@ func (e *entropyEncoder) writeValues(w *bitWriter, values []uint64, width uint) 
 
 func (e *entropyEncoder) writeSymbols(w *bitWriter, values []uint64, width uint) (state uint32) {
 	w.reserve(10 * len(values))
-	if state = 1 << e.tableLog; e.usesAssembly && width <= maxNarrowWidth {
-		return writeNarrowSymbols(e, w, values, state)
-	}
+	state = 1 << e.tableLog
 	buffer, cursor, valueSymbols := w.buffer, w.cursor, e.valueSymbols[:len(values)]
 	for index, value := range values {
 		encoding := &e.encodings[valueSymbols[index]]
@@ -212,8 +205,7 @@ type stateDecoding struct {
 
 type entropyDecoder struct {
 	distribution
-	states       [maxTableSize]stateDecoding
-	usesAssembly bool
+	states [maxTableSize]stateDecoding
 }
 
 func (d *entropyDecoder) readDistribution(r *bitReader) bool {
@@ -255,9 +247,6 @@ func (d *entropyDecoder) readValues(r *bitReader, values []uint64, width uint) b
 	r.skipBits(codedBits)
 	position := r.position
 	state := r.readBits(d.tableLog)
-	if d.usesAssembly && width <= maxNarrowWidth {
-		return readNarrowValues(d, data, values, start, position, state) == start
-	}
 	for index := len(values) - 1; index >= 0 && position >= start; index-- {
 		decoding := &d.states[state%maxTableSize]
 		end := (position + 7) >> 3

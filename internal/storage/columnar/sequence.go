@@ -8,8 +8,6 @@ const (
 	// estimateCount is about how many values an estimate inspects.
 	estimateCount   = 32
 	minEntropyCount = 16
-	// vectorValueCount values fill an AVX2 register.
-	vectorValueCount = 4
 )
 
 // getStride returns the distance between inspected values. It is odd, so that alternating values are both seen.
@@ -44,9 +42,6 @@ func (e *columnEncoder) writeSequence(values []uint64) {
 
 // findBounds compares values as signed integers.
 func (e *columnEncoder) findBounds(values []uint64) (lowest, highest uint64) {
-	if e.usesAssembly && len(values) >= vectorValueCount {
-		return findVectorBounds(values)
-	}
 	low, high := int64(values[0]), int64(values[0])
 	for _, value := range values {
 		low, high = min(low, int64(value)), max(high, int64(value))
@@ -92,9 +87,6 @@ func findCommonDivisor(values []uint64, lowest, highest uint64) uint64 {
 func (e *columnEncoder) computeResiduals(values []uint64, base, multiplier uint64, isSigned bool) uint {
 	e.residuals = resize(e.residuals, len(values))
 	residuals, union := e.residuals[:len(values)], uint64(0)
-	if e.usesAssembly && len(values) >= vectorValueCount && multiplier == 1 {
-		return getWidth(subtractVectors(residuals, values, base, isSigned))
-	}
 	for index, value := range values {
 		residual := value - base
 		if multiplier > 1 {

@@ -21,8 +21,6 @@ const (
 	maxComparedBytes = 32 << 10
 	// A block below BlockBytes/minColumnarDivisor, by default one page, gains too little to repay a schema.
 	minColumnarDivisor = 32
-	// The processor does not prefetch batches up to maxPrefetchedBatchBytes by itself, because they are scattered.
-	maxPrefetchedBatchBytes = 4 << 10
 )
 
 func (o Options) getBestCodec() byte {
@@ -75,9 +73,7 @@ func (o Options) appendBlocks(blocks []Block, batches []Batch, bestCodec byte) [
 	}
 	totalBytes := 0
 	for _, entry := range batches {
-		if totalBytes += len(entry.Data); len(entry.Data) <= maxPrefetchedBatchBytes && totalBytes <= o.BlockBytes*maxPartCount {
-			buffers.Prefetch(entry.Data)
-		}
+		totalBytes += len(entry.Data)
 	}
 	parts := o.splitIntoParts(batches, totalBytes)
 	if bestCodec == codecRaw || isIncompressible(batches, totalBytes) {
