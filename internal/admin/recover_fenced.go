@@ -72,10 +72,13 @@ func planFencedSource(
 	}
 	soleCopies := map[ids.Node]*node.GroupCopies{}
 	for id, answer := range copies {
-		soleCopies[id] = &node.GroupCopies{KnownTerm: answer.KnownTerm, KnownLeader: answer.KnownLeader, PlacedNodes: listSilentMembers(group, copies)}
+		soleCopies[id] = &node.GroupCopies{
+			KnownTerm: answer.KnownTerm, KnownLeader: answer.KnownLeader, PlacedNodes: listSilentMembers(group, copies),
+			ReadError: answer.ReadError, ReadErrorScope: answer.ReadErrorScope,
+		}
 	}
 	source := soleCopies[holder]
-	source.Quarantined, source.ReadError = copies[holder].Fenced[fencedIndex:][:1], copies[holder].ReadError
+	source.Quarantined = copies[holder].Fenced[fencedIndex:][:1]
 	for _, other := range others {
 		source.KnownTerm = max(source.KnownTerm, other.report.Position.Term, other.report.History.CurrentTerm)
 	}

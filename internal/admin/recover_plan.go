@@ -202,7 +202,7 @@ func planRecovery(
 		return nil, nil, err
 	}
 	readErrors := describeReadErrors(copies)
-	if len(survivors) == 0 && len(readErrors) == 0 && group.ID != ids.MetadataGroup {
+	if len(survivors) == 0 && len(describeReadErrors(copies, abandoned...)) == 0 && group.ID != ids.MetadataGroup {
 		return planEmptyRecovery(group, copies, choices, abandoned)
 	}
 	source, err := chooseSource(group, survivors, choices)
@@ -220,7 +220,7 @@ func planRecovery(
 	request := &node.RecoveryRequest{
 		Group: group.ID, FromQuarantine: source.IsQuarantined, StoreID: source.report.StoreID, Fills: log.fills, KeptBatches: log.keptBatches,
 		MinOffsetCount: source.report.CountHeldOffsets(), RequiresProducers: !choices.ForgetsProducers,
-		Exporters: listExporters(source.report.History, copies, abandoned),
+		Exporters: listExporters(source.report.History, copies, abandoned), NamedSnapshotEnds: map[uint64]int64{},
 	}
 	for _, answer := range copies {
 		request.KnownTerm = max(request.KnownTerm, answer.KnownTerm)
@@ -229,6 +229,9 @@ func planRecovery(
 	for _, other := range survivors {
 		recovery.Candidates = append(recovery.Candidates, other.RecoveryCandidate)
 		request.KnownTerm = max(request.KnownTerm, other.report.Position.Term, other.report.History.CurrentTerm)
+		if end := other.report.NamedSnapshotEnd; end > 0 {
+			request.NamedSnapshotEnds[other.report.StoreID] = end
+		}
 		if other != source {
 			donor := node.Donor{
 				Node: other.Node, StoreID: other.report.StoreID,
@@ -241,7 +244,9 @@ func planRecovery(
 		}
 	}
 	log.addLossRisks(recovery, choices)
-	recovery.MayBeLost = append(recovery.MayBeLost, slices.Concat(describePossibleExpiry(source, lost), readErrors)...)
+	recovery.MayBeLost = append(recovery.MayBeLost, describePossibleExpiry(source, lost)...)
+	// A leader's log has every committed record, so another copy matters only for what it lacks.
+	unread := addReadErrorRisks(recovery, copies, choices, abandoned, !source.isLeader() || len(lost) > 0 || source.report.HasProducerGap)
 	log.addProducerRisks(recovery, group, survivors, choices)
 	request.AbandonsProducers = source.report.HasProducerGap && !source.IsQuarantined
 	if source.isLeader() {
@@ -256,7 +261,7 @@ func planRecovery(
 		}
 		requireAbandonment(recovery, request.AbandonedNodes, abandoned)
 		// The log end is left out, because appends continue.
-		recovery.Confirmation = formatConfirmation(group, recovery, "gaps")
+		recovery.Confirmation = formatConfirmation(group, recovery, "gaps"+unread)
 		return recovery, request, nil
 	}
 	others := slices.DeleteFunc(slices.Clone(survivors), func(other survivor) bool { return other == source })
@@ -267,7 +272,7 @@ func planRecovery(
 	request.RedundantCopies = listRedundantCopies(group.ID, source, others, abandoned)
 	recovery.UnreachableNodes = listSilentMembers(group, copies, source.report, slices.MaxFunc(survivors, compareLogs).report)
 	requireAbandonment(recovery, recovery.UnreachableNodes, abandoned)
-	recovery.Confirmation = formatConfirmation(group, recovery, fmt.Sprintf("%d-%t", source.LastIndex, source.IsQuarantined))
+	recovery.Confirmation = formatConfirmation(group, recovery, fmt.Sprintf("%d-%t%s", source.LastIndex, source.IsQuarantined, unread))
 	tailLoss := fmt.Sprintf("Acknowledged records from offset %d on are lost, if there are any; their offsets will be reused.", log.endOffset)
 	log.addHistoryRisks(recovery, survivors, request.KnownTerm, choices)
 	recovery.MayBeLost = slices.Concat([]string{tailLoss}, recovery.MayBeLost, describeRisks(group, source, recovery.UnreachableNodes))
@@ -347,15 +352,6 @@ func describePossibleExpiry(source survivor, lost []segment.Range) []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("Retention may already have deleted the offsets below %d: the source's WAL may have lost the log start.", gaps[0].End)}
-}
-
-func describeReadErrors(copies map[ids.Node]*node.GroupCopies) (descriptions []string) {
-	for _, id := range slices.Sorted(maps.Keys(copies)) {
-		if text := copies[id].ReadError; text != "" {
-			descriptions = append(descriptions, fmt.Sprintf("Node %d may hold more records, but could not read them: %q.", id, text))
-		}
-	}
-	return descriptions
 }
 
 // formatConfirmation identifies what the operator has agreed to lose.

@@ -63,7 +63,8 @@ type GroupCopies struct {
 	// HasUnreadStore means that the segments of the current replica are not open yet, or failed to open.
 	HasUnreadStore bool `json:"has_unread_store"`
 	// ReadError, unless empty, is why the node may hold more than it lists.
-	ReadError string `json:"read_error"`
+	ReadError      string         `json:"read_error"`
+	ReadErrorScope ReadErrorScope `json:"read_error_scope,omitempty"`
 }
 
 type quarantinedReplica struct {
@@ -83,6 +84,11 @@ func (r *quarantinedReplica) getUnreadableError() (err error) {
 	}
 	return err
 }
+
+// unopenedStoreError means that a whole copy is omitted.
+type unopenedStoreError struct{ error }
+
+func (e unopenedStoreError) Unwrap() error { return e.error }
 
 // directoryLister returns either the quarantined directories or the fenced ones. It blocks.
 type directoryLister func(current datadir.Identity) ([]string, error)
@@ -121,10 +127,14 @@ func (s *Service) findCopies(id ids.Group, list directoryLister, current datadir
 				}
 				isListed[storeID] = true
 				log, storeDirectory := found[storeID].log, path.Join(directory, datadir.StoresName, name)
-				if log == nil && path.Dir(found[0].directory) == path.Dir(storeDirectory) && found[0].log.MatchesStore(s.readStoredTerm(storeDirectory)) {
-					log = found[0].log // the WAL has lost the store's ID
-					delete(found, 0)
-				} else if log == nil { // the segments are all that is left
+				if log == nil && path.Dir(found[0].directory) == path.Dir(storeDirectory) {
+					term, termErr := s.readStoredTerm(storeDirectory)
+					if err = errors.Join(err, termErr); found[0].log.MatchesStore(term) {
+						log = found[0].log // the WAL has lost the store's ID
+						delete(found, 0)
+					}
+				}
+				if log == nil { // the segments are all that is left
 					log = s.NewSalvage(id).StartLog()
 				}
 				log.StoreID = storeID
@@ -158,10 +168,11 @@ func (s *Service) loadCopies(id ids.Group, list directoryLister, excludesUnreada
 				candidate := found[storeID]
 				store, _, err := segment.Open(s.FS, candidate.directory, s.Limits.Segments)
 				if err != nil {
-					readErr = errors.Join(readErr, err)
+					readErr = errors.Join(readErr, unopenedStoreError{err})
 					continue
 				}
-				lastTerm := readLastTerm(store) // first, so that the coverage ends with no damaged batch of a later term
+				lastTerm, err := readLastTerm(store) // first, so that the coverage ends with no damaged batch of a later term
+				readErr = errors.Join(readErr, err)
 				var storedEnd int64
 				if written := store.GetCoverage().Written; len(written) > 0 {
 					storedEnd = written[len(written)-1].End
@@ -237,11 +248,12 @@ func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 			return
 		}
 		s.loadCopies(id, s.Directory.ListQuarantined, true, func(found []quarantinedReplica, readErr error) {
+			var gapsErr error
 			buildReports := func(candidates []quarantinedReplica) (reports []CopyReport) {
 				for _, candidate := range candidates {
 					report := s.buildCopyReport(candidate.group)
 					report.WALRanges, report.NamedSnapshotEnd, report.IsUnordered = candidate.walRanges, candidate.namedSnapshotEnd, candidate.isUnordered
-					reports, readErr = append(reports, report), errors.Join(readErr, candidate.getUnreadableError())
+					reports, gapsErr = append(reports, report), errors.Join(gapsErr, candidate.getUnreadableError())
 				}
 				return reports
 			}
@@ -249,10 +261,13 @@ func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 			finish := func() {
 				s.loadFenced(id, func(fenced []quarantinedReplica, fencedErr error) {
 					copies.Fenced = buildReports(fenced)
-					if readErr = errors.Join(readErr, fencedErr); readErr != nil {
-						copies.ReadError = readErr.Error()
-					}
-					done(copies)
+					current := s.Directory.GetIdentity()
+					s.Loop.Go(func() {
+						scope, err := s.classifyReadError(errors.Join(readErr, fencedErr), current)
+						if err = errors.Join(err, gapsErr); err != nil {
+							copies.ReadError, copies.ReadErrorScope = err.Error(), scope
+						}
+					}, func() { done(copies) })
 				})
 			}
 			g := s.Groups.FindGroup(id)

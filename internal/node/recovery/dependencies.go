@@ -55,6 +55,7 @@ type Events interface {
 
 // Directory is implemented by datadir.Directory.
 type Directory interface {
+	ReadIdentity(directory string) (datadir.Identity, error)
 	GetClusterVersion() version.Cluster
 	GetCurrentDirectory() string
 	GetIdentity() datadir.Identity

@@ -21,8 +21,8 @@ import (
 // A majority of a recovered group does not replace a quarantined copy from before that recovery. Such a copy is compared
 // with the recovered log before its deletion, and displaced if it has other records.
 
-// A read error postpones the comparison. Once errors have lasted for maxReadRetryCount retries they count as damage, and
-// only what is readable is kept, so that the quarantine does not stay for good.
+// A read error postpones the comparison. Only unreadable pages that have outlasted maxReadRetryCount retries on a working
+// disk count as damage. All other pages are then compared, so that the quarantine does not stay for good.
 const (
 	readRetryInterval = 30 * time.Second
 	maxReadRetryCount = 20
@@ -42,14 +42,17 @@ func (p recoveryPosition) isBefore(other recoveryPosition) bool {
 	return p.generation < other.generation || other.membership.MayHaveAbandonedSince(&p.membership)
 }
 
-// scheduleReadRetry reports whether the result of a read that ended with err must be ignored.
-func (s *Service) scheduleReadRetry(err error) bool {
-	if err == nil || s.readRetryCount >= maxReadRetryCount {
+// scheduleReadRetry reports whether the result of a read must be ignored. The arguments are from classifyReadError.
+func (s *Service) scheduleReadRetry(scope ReadErrorScope, err error) bool {
+	isSkippable := scope == ScopeSectors && !errors.As(err, new(unopenedStoreError))
+	if err == nil || isSkippable && s.readRetryCount >= maxReadRetryCount {
 		return false
 	}
 	if s.Now() >= s.readRetryTime {
 		s.Logger.Warn("could not read quarantined data before its deletion; will retry", "error", err)
-		s.readRetryCount, s.readRetryTime = s.readRetryCount+1, s.Now()+readRetryInterval
+		if s.readRetryTime = s.Now() + readRetryInterval; isSkippable {
+			s.readRetryCount++
+		}
 	}
 	return true
 }
@@ -85,6 +88,7 @@ func (s *Service) loadWALGenerations() {
 	s.isLoadingGenerations = true
 	current, oldest := s.Directory.GetIdentity(), map[ids.Group]recoveryPosition{}
 	var err, readErr error
+	var scope ReadErrorScope
 	s.Loop.Go(func() {
 		var directories []string
 		directories, err = s.Directory.ListQuarantined(current)
@@ -97,9 +101,10 @@ func (s *Service) loadWALGenerations() {
 				}
 			}
 		}
+		scope, readErr = s.classifyReadError(readErr, current)
 	}, func() {
 		// TickQuarantine reports a failed listing, and repeats the call.
-		if s.isLoadingGenerations = false; err == nil && !s.scheduleReadRetry(readErr) {
+		if s.isLoadingGenerations = false; err == nil && !s.scheduleReadRetry(scope, readErr) {
 			s.walGenerations = oldest
 		}
 	})
@@ -141,17 +146,19 @@ func (s *Service) addStoreGenerations(directory string, generations map[ids.Grou
 	for _, name := range names {
 		id, _, isStore := datadir.ParseStoreName(name)
 		if _, isInWAL := generations[id]; isStore && !isInWAL {
-			generations[id] = recoveryPosition{generation: raft.GetGeneration(s.readStoredTerm(path.Join(directory, datadir.StoresName, name)))}
+			// After an error the term is too low, so the store is compared, which repeats the read.
+			term, _ := s.readStoredTerm(path.Join(directory, datadir.StoresName, name))
+			generations[id] = recoveryPosition{generation: raft.GetGeneration(term)}
 		}
 	}
 	return err
 }
 
 // readStoredTerm returns the term of the last batch of the store in directory, or 0 if none is readable. It blocks.
-func (s *Service) readStoredTerm(directory string) uint64 {
+func (s *Service) readStoredTerm(directory string) (uint64, error) {
 	store, _, err := segment.Open(s.FS, directory, s.Limits.Segments)
 	if err != nil {
-		return 0
+		return 0, err
 	}
 	defer func() { _ = store.Close() }() // nothing was written
 	return readLastTerm(store)
@@ -165,6 +172,15 @@ func (s *Service) getAnnouncedPosition(id ids.Group) recoveryPosition {
 	return position
 }
 
+// loadComparedCopies is loadCopies, followed by classifyReadError.
+func (s *Service) loadComparedCopies(id ids.Group, done func([]quarantinedReplica, ReadErrorScope, error)) {
+	s.loadCopies(id, s.Directory.ListQuarantined, false, func(found []quarantinedReplica, err error) {
+		var scope ReadErrorScope
+		current := s.Directory.GetIdentity()
+		s.Loop.Go(func() { scope, err = s.classifyReadError(err, current) }, func() { done(found, scope, err) })
+	})
+}
+
 // compareNextGroup runs for one group at a time, because it replays the quarantined WAL.
 func (s *Service) compareNextGroup() {
 	id := s.comparisonQueue[0]
@@ -174,9 +190,12 @@ func (s *Service) compareNextGroup() {
 			s.compareNextGroup()
 		}
 	}
-	s.loadCopies(id, s.Directory.ListQuarantined, false, func(found []quarantinedReplica, readErr error) {
-		if s.scheduleReadRetry(readErr) {
-			s.comparisonQueue = nil
+	s.loadComparedCopies(id, func(found []quarantinedReplica, scope ReadErrorScope, readErr error) {
+		if s.scheduleReadRetry(scope, readErr) {
+			if scope == ScopeNode {
+				s.comparisonQueue = s.comparisonQueue[:1] // the other groups would fail too
+			}
+			finish()
 			return
 		}
 		current, placement := s.Groups.FindGroup(id), s.Metadata.GetCatalog().Groups[id]

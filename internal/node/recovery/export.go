@@ -100,13 +100,13 @@ func (s *Service) exportWALs(id ids.Group, storeDirectories []string, kept TermR
 		done(nil)
 		return
 	}
-	writer := s.newExportWriter(id, kept)
+	writer, current := s.newExportWriter(id, kept), s.Directory.GetIdentity()
 	var errs []error
 	s.Loop.Go(func() {
 		for _, directory := range storeDirectories {
 			errs = append(errs, visitWALBatches(s.FS, path.Dir(path.Dir(directory)), id, func(data batch.Batch) { writer.addBatch(data, false) }))
 		}
-		errs = append(slices.DeleteFunc(errs, vfs.IsMediaError), writer.flush())
+		errs = []error{s.ignoreSectorErrors(errors.Join(errs...), current), writer.flush()}
 	}, func() {
 		s.noteExport(writer)
 		done(errors.Join(errs...))
@@ -224,7 +224,7 @@ func (s *Service) exportCurrentStore(g *group.Group, export *storeExport, done f
 	})
 }
 
-// exportDirectories ignores unreadable files, of which the plan has told the operator. It blocks.
+// exportDirectories skips the unreadable pages of a working disk. It blocks.
 func (s *Service) exportDirectories(id ids.Group, current datadir.Identity, skippedStores []string, writer *exportWriter) error {
 	directories, err := s.Directory.ListQuarantined(current)
 	errs := []error{err}
@@ -245,7 +245,7 @@ func (s *Service) exportDirectories(id ids.Group, current datadir.Identity, skip
 			}
 		}
 	}
-	return errors.Join(slices.DeleteFunc(errs, func(err error) bool { return vfs.IsMediaError(err) || datadir.IsMissingOrDamaged(err) })...)
+	return s.ignoreSectorErrors(errors.Join(slices.DeleteFunc(errs, datadir.IsMissingOrDamaged)...), current)
 }
 
 // exportQuarantinedStore closes store. After a read error, the next attempt skips what is still unreadable. It blocks.

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -33,7 +34,7 @@ func (s *Service) refreshFencedGroups() {
 	if s.IsStopped() || len(s.Directory.GetIdentity().Lineage) == 0 {
 		return
 	}
-	known, fenced := s.getFencedGroups(), fencedGroups{}
+	known, fenced, current := s.getFencedGroups(), fencedGroups{}, s.Directory.GetIdentity()
 	var err error
 	s.Loop.Go(func() {
 		var directories []string
@@ -41,7 +42,8 @@ func (s *Service) refreshFencedGroups() {
 		for _, directory := range directories {
 			groups, isKnown := known[directory]
 			if !isKnown {
-				groups = slices.Sorted(maps.Keys(s.readGenerations(directory)))
+				positions, readErr := s.readGenerations(directory)
+				groups, err = slices.Sorted(maps.Keys(positions)), errors.Join(err, s.ignoreSectorErrors(readErr, current))
 			}
 			fenced[directory] = groups
 		}

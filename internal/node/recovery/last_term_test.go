@@ -37,7 +37,9 @@ func TestLastTermPrecedesOffsetsWithoutBatches(t *testing.T) {
 		for _, emptyCount := range []int64{0, 1, 2, 1000} {
 			store, _, err := segment.Open(writeTerms(t, termCount, emptyCount), "/store", segment.Options{})
 			require.NoError(t, err)
-			require.EqualValues(t, termCount, readLastTerm(store), "emptyCount %d", emptyCount)
+			term, err := readLastTerm(store)
+			require.NoError(t, err)
+			require.EqualValues(t, termCount, term, "emptyCount %d", emptyCount)
 		}
 	}
 }
@@ -56,6 +58,8 @@ func TestLastTermPrecedesADamagedSpan(t *testing.T) {
 			require.NoError(t, files.FlipBit(file.Path, int64(8*index)))
 		}
 	}
-	require.EqualValues(t, 4, readLastTerm(store))
+	term, err := readLastTerm(store)
+	require.NoError(t, err)
+	require.EqualValues(t, 4, term)
 	require.Equal(t, []segment.Range{{End: 4}}, store.GetCoverage().Written)
 }

@@ -94,10 +94,11 @@ func (s *Service) servePrepareRecovery(payload []byte, reply func([]byte)) {
 	}
 	current := s.Directory.GetIdentity()
 	var generation uint64
-	s.Loop.Go(func() { generation = s.readQuarantinedGeneration(current) }, func() {
+	var readErr error
+	s.Loop.Go(func() { generation, readErr = s.readQuarantinedGeneration(current) }, func() {
 		s.Directory.StorePreparedRecovery(request.ID, func(err error) {
 			result := prepareReply{HighestTerm: max(s.getHighestTerm(), raft.GetFirstTerm(generation))}
-			if err != nil {
+			if err = errors.Join(readErr, err); err != nil {
 				result.Error = fmt.Sprintf("%v; repair its disk, or stop it and name it in --abandon-nodes", err)
 			}
 			reply(rpc.EncodeJSON(result))
@@ -105,22 +106,24 @@ func (s *Service) servePrepareRecovery(payload []byte, reply func([]byte)) {
 	})
 }
 
-// readQuarantinedGeneration returns the highest generation of any readable quarantined replica. It blocks.
-func (s *Service) readQuarantinedGeneration(current datadir.Identity) (highest uint64) {
-	directories, _ := s.Directory.ListQuarantined(current)
+// readQuarantinedGeneration returns the highest generation of any readable quarantined replica, or an error if the disk is
+// unavailable. It blocks.
+func (s *Service) readQuarantinedGeneration(current datadir.Identity) (highest uint64, err error) {
+	directories, err := s.Directory.ListQuarantined(current)
 	for _, directory := range directories {
-		for _, position := range s.readGenerations(directory) {
+		positions, readErr := s.readGenerations(directory)
+		err = errors.Join(err, readErr)
+		for _, position := range positions {
 			highest = max(highest, position.generation)
 		}
 	}
-	return highest
+	return highest, s.ignoreSectorErrors(err, current)
 }
 
 // readGenerations dates the readable replicas in an incarnation's directory. It blocks.
-func (s *Service) readGenerations(directory string) map[ids.Group]recoveryPosition {
-	positions, _ := s.readWALGenerations(directory)
-	_ = s.addStoreGenerations(directory, positions)
-	return positions
+func (s *Service) readGenerations(directory string) (map[ids.Group]recoveryPosition, error) {
+	positions, err := s.readWALGenerations(directory)
+	return positions, errors.Join(err, s.addStoreGenerations(directory, positions))
 }
 
 // getHighestTerm covers all groups of this node's replicas and catalog.

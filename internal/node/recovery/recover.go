@@ -30,6 +30,8 @@ type Request struct {
 	Offers []Fill `json:"offers"`
 	// MinOffsetCount is what the plan found in a quarantined replica. A read error must not reduce it.
 	MinOffsetCount int64 `json:"min_offset_count"`
+	// NamedSnapshotEnds has each CopyReport.NamedSnapshotEnd of the plan, by store ID. A read error must not reduce it either.
+	NamedSnapshotEnds map[uint64]int64 `json:"named_snapshot_ends,omitempty"`
 	// KeepsMembership limits the request to the current replica's gaps: it takes Fills, and gives up LostRanges.
 	KeepsMembership bool            `json:"keeps_membership"`
 	LostRanges      []segment.Range `json:"lost_ranges"`
@@ -146,7 +148,7 @@ func (s *Service) prepareRecovery(g *group.Group, request *Request, done func([]
 		if err != nil {
 			finish(nil, err)
 		} else {
-			s.collectLostState(g, request.Donors, func(states []replica.SharedState, err error) {
+			s.collectLostState(g, request, func(states []replica.SharedState, err error) {
 				if err != nil {
 					finish(nil, err)
 					return
@@ -201,11 +203,9 @@ func (s *Service) recoverQuarantined(request Request, done func(error)) {
 			return
 		}
 		source := found[index]
-		readErr = errors.Join(readErr, source.getUnreadableError())
-		if report := s.buildCopyReport(source.group); readErr != nil &&
-			report.CountHeldOffsets() < request.MinOffsetCount {
-			done(fmt.Errorf("node %d can read %d of the %d offsets that the plan found in its copy: %w",
-				s.Config.ID, report.CountHeldOffsets(), request.MinOffsetCount, readErr))
+		if report := s.buildCopyReport(source.group); report.CountHeldOffsets() < request.MinOffsetCount {
+			done(errors.Join(fmt.Errorf("node %d can read %d of the %d offsets that the plan found in its copy; repeat the command",
+				s.Config.ID, report.CountHeldOffsets(), request.MinOffsetCount), readErr, source.getUnreadableError()))
 			return
 		}
 		if source.group.KeepUnproven(request.KeptBatches); request.FromFenced {

@@ -28,10 +28,10 @@ func (s *Service) checkProducerFiles(g *group.Group, request Request) error {
 }
 
 // collectLostState calls done with what the replica's segments and donors know of the entries that it has lost.
-func (s *Service) collectLostState(g *group.Group, donors []producers.Donor, done func([]replica.SharedState, error)) {
+func (s *Service) collectLostState(g *group.Group, plan *Request, done func([]replica.SharedState, error)) {
 	request := g.NewStateRequest()
 	if request == nil || g.IsClosed {
-		s.fetchSharedStates(g, request, donors, nil, done)
+		s.fetchSharedStates(g, request, plan.Donors, plan.NamedSnapshotEnds, nil, done)
 		return
 	}
 	state := g.NewLostState(s.Limits.ScannedProducerCount, request)
@@ -41,12 +41,12 @@ func (s *Service) collectLostState(g *group.Group, donors []producers.Donor, don
 			return
 		}
 		s.readNamedSnapshot(g, func(snapshot []byte, err error) {
-			if err != nil {
+			if err = cmp.Or(err, checkNamedSnapshot(snapshot, plan.NamedSnapshotEnds[g.StoreID])); err != nil {
 				done(nil, err)
 				return
 			}
 			state.AddNamedSnapshot(snapshot, request, true)
-			s.fetchSharedStates(g, request, donors, []replica.SharedState{state}, done)
+			s.fetchSharedStates(g, request, plan.Donors, plan.NamedSnapshotEnds, []replica.SharedState{state}, done)
 		})
 	})
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 
@@ -19,19 +20,21 @@ type stateRead struct {
 	Group   ids.Group            `json:"group"`
 	StoreID uint64               `json:"store_id,string"`
 	Request replica.StateRequest `json:"request"`
+	// NamedSnapshotEnd is the donor's entry in Request.NamedSnapshotEnds.
+	NamedSnapshotEnd int64 `json:"named_snapshot_end,omitempty"`
 }
 
 // fetchSharedStates calls done with states and the answers of donors. It asks none if request is nil.
 func (s *Service) fetchSharedStates(
-	g *group.Group, request *replica.StateRequest, donors []producers.Donor, states []replica.SharedState,
-	done func([]replica.SharedState, error),
+	g *group.Group, request *replica.StateRequest, donors []producers.Donor, namedSnapshotEnds map[uint64]int64,
+	states []replica.SharedState, done func([]replica.SharedState, error),
 ) {
 	if len(donors) == 0 || request == nil {
 		done(states, nil)
 		return
 	}
 	donor := donors[0]
-	read := stateRead{g.ID, donor.StoreID, *request}
+	read := stateRead{g.ID, donor.StoreID, *request, namedSnapshotEnds[donor.StoreID]}
 	read.Request.KeptEnd = donor.KeptEnd
 	payload := rpc.EncodeJSON(read)
 	s.Calls.StartCall(donor.Node, transport.Bulk, methodReadState, payload, fillTimeout, func(result rpc.Result) {
@@ -44,7 +47,7 @@ func (s *Service) fetchSharedStates(
 			done(nil, fmt.Errorf("copy the producer state from node %d: %w", donor.Node, err))
 			return
 		}
-		s.fetchSharedStates(g, request, donors[1:], append(states, state), done)
+		s.fetchSharedStates(g, request, donors[1:], namedSnapshotEnds, append(states, state), done)
 	})
 }
 
@@ -72,7 +75,9 @@ func (s *Service) serveStateRead(payload []byte, reply func([]byte)) {
 		var namedSnapshot []byte
 		source := found[read.StoreID]
 		if source.log != nil {
-			namedSnapshot, err = stores.ReadNamedSnapshot(s.FS, source.directory)
+			var snapshotErr error
+			namedSnapshot, snapshotErr = stores.ReadNamedSnapshot(s.FS, source.directory)
+			err = cmp.Or(snapshotErr, s.ignoreSectorErrors(err, current), checkNamedSnapshot(namedSnapshot, read.NamedSnapshotEnd))
 		}
 		if err != nil {
 			answer = wrapCopyReply(nil, err)

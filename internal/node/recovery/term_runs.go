@@ -77,7 +77,7 @@ func listStoredRuns(store *segment.Store) (runs TermRuns) {
 	var previousTerm uint64
 	for _, remaining := range store.GetCoverage().Written {
 		for remaining.Start < remaining.End {
-			run, isFound := readFirstRun(store, remaining)
+			run, isFound, _ := readFirstRun(store, remaining) // an unreadable range may have any later term
 			if !isFound {
 				runs = append(runs, TermRun{remaining, previousTerm, math.MaxInt32})
 				break
@@ -86,7 +86,7 @@ func listStoredRuns(store *segment.Store) (runs TermRuns) {
 				runs = append(runs, TermRun{segment.Range{Start: remaining.Start, End: run.Start}, previousTerm, run.MaxTerm})
 			}
 			for end, offset := remaining.End, remaining.End-1; run.End < end; offset = run.End + (end-run.End)/2 {
-				if next, isFound := readFirstRun(store, segment.Range{Start: offset, End: end}); isFound && next.MinTerm == run.MinTerm {
+				if next, isFound, _ := readFirstRun(store, segment.Range{Start: offset, End: end}); isFound && next.MinTerm == run.MinTerm {
 					run.End = next.End
 				} else {
 					end = offset
@@ -99,32 +99,36 @@ func listStoredRuns(store *segment.Store) (runs TermRuns) {
 }
 
 // readLastTerm returns the term of the last readable batch in store, or 0. The store drops the damaged ranges after that
-// batch from its coverage. It blocks.
-func readLastTerm(store *segment.Store) (term uint64) {
+// batch from its coverage. After a read error, a later batch may have a higher term. It blocks.
+func readLastTerm(store *segment.Store) (term uint64, err error) {
 	written := store.GetCoverage().Written
 	if len(written) == 0 {
-		return 0
+		return 0, nil
 	}
 	// A bisection that begins at the last offset, because compaction may have removed any number of batches.
 	start, end := written[0].Start, written[len(written)-1].End
 	for offset := end - 1; start < end; offset = start + (end-start)/2 {
-		if next, isFound := readFirstRun(store, segment.Range{Start: offset, End: end}); isFound {
+		next, isFound, readErr := readFirstRun(store, segment.Range{Start: offset, End: end})
+		if err = cmp.Or(err, readErr); isFound {
 			term, start = next.MinTerm, offset+1
 		} else {
 			end = offset
 		}
 	}
-	return term
+	return term, err
 }
 
-// readFirstRun describes the first readable batch that overlaps offsets. It blocks.
-func readFirstRun(store *segment.Store, offsets segment.Range) (run TermRun, isFound bool) {
+// readFirstRun describes the first readable batch that overlaps offsets. An error is a read that has failed twice. It blocks.
+func readFirstRun(store *segment.Store, offsets segment.Range) (run TermRun, isFound bool, err error) {
 	for failedOffset := int64(-1); ; {
 		held := offsets.Subtract(offsets.Subtract(store.GetCoverage().Written))
-		if len(held) == 0 || held[0].Start == failedOffset { // not every error drops its range
-			return run, false
+		if len(held) == 0 {
+			return run, false, nil
 		}
 		batches, nextOffset, _, err := store.ReadBatches(held[0], 1)
+		if err != nil && held[0].Start == failedOffset { // not every error drops its range
+			return run, false, err
+		}
 		if err != nil {
 			failedOffset = held[0].Start
 			continue
@@ -132,7 +136,7 @@ func readFirstRun(store *segment.Store, offsets segment.Range) (run TermRun, isF
 		for stored := range batch.Split(batches) {
 			run = getBatchRun(stored)
 			run.End = max(run.End, offsets.Start+1) // every caller advances
-			return run, true
+			return run, true, nil
 		}
 		offsets.Start = nextOffset
 	}
