@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/version"
 )
 
 // A client takes 404 for final, so the local catalog, which may be old, is not enough evidence for it.
@@ -45,6 +47,32 @@ func (s *Server) confirmTopic(ctx context.Context, known *controller.Topic) (*co
 		return nil, newError(errUnavailable, "no leader has confirmed this node's description of topic %q", known.Name)
 	}
 	return topic, failure
+}
+
+// confirmPartitionCount is confirmTopic for an answer that depends on the topic having no further partition. A new partition
+// takes appends before the earlier ones know of it, so only the metadata leader can confirm that. Without one, the
+// topic's own groups suffice if every missing node has stopped.
+func (s *Server) confirmPartitionCount(ctx context.Context, known *controller.Topic) (*controller.Topic, *apiError) {
+	ctx, cancel := detachContext(ctx, catalogCheckTimeout)
+	defer cancel()
+	if _, err := node.GetConfirmedCatalog(ctx, s.node); err == nil {
+		return s.findCatalogTopic(known.Name)
+	}
+	if s.node.GetGroupView(ids.MetadataGroup).Leader != ids.NoNode || node.HasSilentNode(s.node) || !s.node.GetCatalogStatus().IsCurrent {
+		return nil, newError(errUnavailable, "no metadata leader has confirmed the partition count of topic %q; retry, or give the partition", known.Name)
+	}
+	return s.confirmTopic(ctx, known)
+}
+
+// requireClusterVersion refuses feature for good only if a confirmed catalog is below required.
+func (s *Server) requireClusterVersion(ctx context.Context, required version.Cluster, feature string) *apiError {
+	switch isFinalized, err := node.HasClusterVersion(ctx, s.node, required); {
+	case err != nil:
+		return newError(errUnavailable, "%s needs cluster version %d, and %v", feature, required, err)
+	case !isFinalized:
+		return newError(errInvalid, "%s needs cluster version %d; run 'pacelog cluster finalize-upgrade'", feature, required)
+	}
+	return nil
 }
 
 // checkPartitionAbsent returns a retriable error unless the current topic of that name, if any, lacks the partition.

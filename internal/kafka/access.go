@@ -15,9 +15,6 @@ import (
 )
 
 var (
-	errUnknownTopic      = refuse(kerr.UnknownTopicOrPartition, "the topic does not exist")
-	errUnknownPartition  = refuse(kerr.UnknownTopicOrPartition, "the topic has no such partition")
-	errUnknownTopicID    = refuse(kerr.UnknownTopicID, "no topic has this ID")
 	errCatalogLoading    = refuse(kerr.NotLeaderForPartition, "this node is still loading the list of topics")
 	errInternalTopic     = refuse(kerr.InvalidTopicException, "the topic is internal, and written by the server only")
 	errRightsUnconfirmed = fmt.Errorf("the user lacks the right in this node's catalog, which may be outdated: %w", node.ErrUnavailable)
@@ -109,25 +106,19 @@ func (c *connection) findVisibleTopic(name string) (*controller.Topic, error) {
 }
 
 func (s *Server) getTopic(name string) (*controller.Topic, error) {
-	if topic := s.node.GetCatalog().Topics[name]; controller.IsHiddenName(name) {
-		return nil, errUnknownTopic
-	} else if topic != nil {
+	if topic := s.node.GetCatalog().Topics[name]; topic != nil && !controller.IsHiddenName(name) {
 		return topic, nil
 	}
-	// The catalog is read again because it may have become current since the first lookup.
-	if !s.node.GetCatalogStatus().IsCurrent || s.node.GetCatalog().Topics[name] != nil || s.node.GetCatalog().CheckNameIsFree(name) != nil {
-		return nil, errCatalogLoading
-	}
-	return nil, errUnknownTopic
+	return nil, newMissingTopic(name)
 }
 
-// getGroup returns the log group of a partition, or topicErr if the topic was not found.
+// getGroup returns the log group of a partition, or topicErr if the topic was not found. A response uses resolveGroup.
 func getGroup(topic *controller.Topic, topicErr error, partition int32) (ids.Group, error) {
 	if topicErr != nil {
 		return 0, topicErr
 	}
 	if partition < 0 || int(partition) >= len(topic.Groups) {
-		return 0, errUnknownPartition
+		return 0, &localAbsence{name: topic.Name, partition: new(partition)}
 	}
 	return topic.Groups[partition], nil
 }

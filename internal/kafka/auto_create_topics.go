@@ -26,6 +26,9 @@ func (c *call) createMissingTopics(request *kmsg.MetadataRequest) {
 	if len(names) == 0 {
 		return
 	}
+	if confirmed, err := c.confirmCatalog(); err != nil || !confirmed.Settings.CreatesTopics {
+		return
+	}
 	creation := *c // its deadline must not apply to the response
 	defer creation.limitCommandTime(0)()
 	names = removeRepeats(names, func(name string) string { return name })

@@ -42,8 +42,14 @@ func (c *call) awaitCommand(command controller.Command) error {
 	return result
 }
 
-// waitForConfirmedCatalog outlasts an election of the metadata leader, within the deadline of limitCommandTime.
+// waitForConfirmedCatalog is awaitConfirmation for the functions of package controller.
 func (c *call) waitForConfirmedCatalog() (*controller.Catalog, error) {
+	catalog, err := c.awaitConfirmation()
+	return catalog.GetCatalog(), err
+}
+
+// awaitConfirmation outlasts an election of the metadata leader, within the deadline of limitCommandTime.
+func (c *call) awaitConfirmation() (node.ConfirmedCatalog, error) {
 	for {
 		catalog, err := node.GetConfirmedCatalog(c.ctx, c.server.node)
 		if err == nil || c.socket.isClosedByClient() || !retry.Sleep(c.ctx, confirmationRetryInterval) {

@@ -63,7 +63,7 @@ func (c *call) createPartitions(requested *kmsg.CreatePartitionsRequestTopic, va
 func (c *call) confirmCatalogForTopic(name string) (*controller.Catalog, error) {
 	original := c.server.node.GetCatalog().Topics[name]
 	if catalog, err := node.GetConfirmedCatalog(c.ctx, c.server.node); err == nil {
-		return catalog, nil
+		return catalog.GetCatalog(), nil
 	}
 	catalog, err := c.waitForConfirmedCatalog()
 	if err == nil && original != nil && catalog.GetTopicByID(original.ID) == nil {

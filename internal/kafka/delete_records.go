@@ -22,7 +22,7 @@ func (c *call) handleDeleteRecords(request *kmsg.DeleteRecordsRequest) *kmsg.Del
 		for index, requested := range requestedTopic.Partitions {
 			result := &results[index]
 			*result = kmsg.DeleteRecordsResponseTopicPartition{Partition: requested.Partition, LowWatermark: -1, ErrorCode: kerr.RequestTimedOut.Code}
-			group, err := getGroup(topic, topicErr, requested.Partition)
+			group, err := c.resolveGroup(topic, topicErr, requested.Partition)
 			if err == nil && !c.server.node.GetGroupConfig(topic, group).Delete {
 				err = refuse(kerr.PolicyViolation, "cleanup.policy does not include delete")
 			}

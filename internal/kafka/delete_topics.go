@@ -57,7 +57,7 @@ func (c *call) deleteTopic(result *kmsg.DeleteTopicsResponseTopic) error {
 
 // resolveDeletedName also finds a topic whose deletion is not confirmed, which may still acknowledge appends.
 func (c *call) resolveDeletedName(id [16]byte) (string, error) {
-	catalog, err := c.waitForConfirmedCatalog()
+	catalog, err := c.awaitConfirmation()
 	if err != nil {
 		return "", err
 	}
@@ -72,5 +72,5 @@ func (c *call) resolveDeletedName(id [16]byte) (string, error) {
 			return deletion.Name, nil
 		}
 	}
-	return "", errUnknownTopicID
+	return "", checkTopicID(catalog, id)
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -34,12 +33,13 @@ func (c *call) handleDescribeConfigs(request *kmsg.DescribeConfigsRequest) *kmsg
 	}
 	response := &kmsg.DescribeConfigsResponse{}
 	// A tool writes what it reads here back with AlterConfigs.
-	confirmCatalog := sync.OnceValues(func() (*controller.Catalog, error) {
+	confirmCatalog := func() error {
 		if !c.server.hasMetadataLeader() {
-			return nil, node.ErrCatalogUnconfirmed
+			return node.ErrCatalogUnconfirmed
 		}
-		return node.GetConfirmedCatalog(c.ctx, c.server.node)
-	})
+		_, err := c.confirmCatalog()
+		return err
+	}
 	for _, resource := range removeRepeats(request.Resources, func(resource kmsg.DescribeConfigsRequestResource) resourceKey {
 		return resourceKey{resource.ResourceType, resource.ResourceName}
 	}) {
@@ -47,7 +47,7 @@ func (c *call) handleDescribeConfigs(request *kmsg.DescribeConfigsRequest) *kmsg
 		var settings []controller.ConfigValue
 		var err error
 		if resource.ResourceType == kmsg.ConfigResourceTypeTopic {
-			_, err = confirmCatalog()
+			err = confirmCatalog()
 			// Connect and Streams describe their existing topics, which must work while the metadata group is down.
 			if _, findErr := c.server.getTopic(resource.ResourceName); findErr == nil &&
 				c.principal.IsAllowed(auth.DescribeConfigs, resource.ResourceName) && !c.server.hasMetadataLeader() && c.server.node.GetCatalogStatus().IsCurrent {
@@ -77,7 +77,7 @@ func (c *call) listSettings(kind kmsg.ConfigResourceType, name string) ([]contro
 	switch kind {
 	case kmsg.ConfigResourceTypeTopic:
 		topic, err := c.findTopic(auth.DescribeConfigs, name)
-		if errors.Is(err, errCatalogLoading) {
+		if err = c.confirmAbsence(err); errors.Is(err, errCatalogLoading) {
 			return nil, node.ErrUnavailable
 		} else if err != nil {
 			return nil, err

@@ -34,6 +34,8 @@ type call struct {
 	output  *encoder
 	// afterWrite, if set, runs once the response has been written or has failed. An error closes the connection.
 	afterWrite func() error
+	// confirmation is the result of confirmCatalog, once that has run.
+	confirmation catalogConfirmation
 }
 
 // listAPIs returns what the server answers. Old minimum versions are there because librdkafka derives

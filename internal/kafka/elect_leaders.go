@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node"
 )
 
 const electionTypeUnclean = 1
@@ -26,27 +27,30 @@ var (
 func (c *call) handleElectLeaders(request *kmsg.ElectLeadersRequest) *kmsg.ElectLeadersResponse {
 	defer c.limitCommandTime(request.TimeoutMillis)()
 	response := &kmsg.ElectLeadersResponse{}
-	catalog, topics, requestErr := c.server.node.GetCatalog(), request.Topics, c.checkClusterRight(auth.Alter)
+	var catalog node.ConfirmedCatalog // an old assignment would name the wrong preferred leader
+	topics, requestErr := request.Topics, c.checkClusterRight(auth.Alter)
+	if requestErr == nil {
+		catalog, requestErr = c.awaitConfirmation()
+	}
 	if request.Topics == nil {
 		response.ErrorCode, _ = describeClusterError(requestErr)
 	}
 	if request.Topics == nil && requestErr == nil {
-		topics = listAllPartitions(catalog)
+		topics = listAllPartitions(catalog.GetCatalog())
 	}
 	var workers errgroup.Group
 	workers.SetLimit(maxConcurrentCommands)
 	for _, requested := range topics {
 		results := make([]kmsg.ElectLeadersResponseTopicPartition, len(requested.Partitions))
 		response.Topics = append(response.Topics, kmsg.ElectLeadersResponseTopic{Topic: requested.Topic, Partitions: results})
-		topic, topicErr := catalog.Topics[requested.Topic], requestErr
-		if topic == nil && topicErr == nil {
-			topicErr = errUnknownTopic
-		}
 		for index, partition := range requested.Partitions {
 			workers.Go(func() error {
-				group, err := getGroup(topic, topicErr, partition)
+				err := requestErr
 				if err == nil {
-					err = c.electLeader(catalog, group, request.ElectionType == electionTypeUnclean)
+					err = checkPartition(catalog, requested.Topic, partition)
+				}
+				if err == nil {
+					err = c.electLeader(catalog.GetCatalog(), catalog.Topics[requested.Topic].Groups[partition], request.ElectionType == electionTypeUnclean)
 				}
 				results[index].Partition = partition
 				results[index].ErrorCode, results[index].ErrorMessage = describeClusterError(err)

@@ -186,7 +186,7 @@ func (c *call) planFetch(request *kmsg.FetchRequest, laggingNodes []ids.Node) *f
 	for _, requestedTopic := range request.Topics {
 		topic, topicErr := c.findFetchTopic(&requestedTopic)
 		for _, requested := range requestedTopic.Partitions {
-			group, err := getGroup(topic, topicErr, requested.Partition)
+			group, err := c.resolveGroup(topic, topicErr, requested.Partition)
 			if err == nil && plan.isRequested[group] {
 				err = errRepeatedPartition
 			}
@@ -225,7 +225,7 @@ func (c *call) findFetchTopic(requested *kmsg.FetchRequestTopic) (*controller.To
 	}
 	topic, err := c.findTopic(auth.Consume, name)
 	if err == nil && topic.ID != requested.TopicID {
-		return nil, errUnknownTopicID // recreated between the two lookups
+		return nil, errCatalogLoading // recreated between the two lookups
 	}
 	return topic, err
 }

@@ -33,7 +33,7 @@ func (c *call) handleListOffsets(request *kmsg.ListOffsetsRequest) *kmsg.ListOff
 			*result = kmsg.ListOffsetsResponseTopicPartition{
 				Partition: requested.Partition, ErrorCode: kerr.NotLeaderForPartition.Code, Timestamp: -1, Offset: -1, LeaderEpoch: -1,
 			}
-			group, err := getGroup(topic, topicErr, requested.Partition)
+			group, err := c.resolveGroup(topic, topicErr, requested.Partition)
 			if err != nil {
 				result.ErrorCode = getReadErrorCode(err)
 				continue

@@ -11,7 +11,13 @@ import (
 
 // handleListPartitionReassignments reports the assigned replica moves, and those that pacelog makes by itself.
 func (c *call) handleListPartitionReassignments(request *kmsg.ListPartitionReassignmentsRequest) *kmsg.ListPartitionReassignmentsResponse {
-	catalog := c.server.node.GetCatalog()
+	defer c.limitCommandTime(request.TimeoutMillis)()
+	response := &kmsg.ListPartitionReassignmentsResponse{}
+	catalog, err := c.awaitConfirmation() // a tool takes an empty list for a finished reassignment
+	if err != nil {
+		response.ErrorCode, response.ErrorMessage = describeAdminError(err)
+		return response
+	}
 	isRequested := map[string]map[int32]bool{}
 	for _, topic := range request.Topics {
 		isRequested[topic.Topic] = map[int32]bool{}
@@ -19,7 +25,6 @@ func (c *call) handleListPartitionReassignments(request *kmsg.ListPartitionReass
 			isRequested[topic.Topic][partition] = true
 		}
 	}
-	response := &kmsg.ListPartitionReassignmentsResponse{}
 	for _, name := range slices.Sorted(maps.Keys(catalog.Topics)) {
 		if !c.principal.CanDescribe(name) {
 			continue

@@ -55,10 +55,17 @@ func (c *call) writeMetadata(request *kmsg.MetadataRequest) error {
 		}
 		defer c.releaseAfterTransmission(size, maxTransmissionPollCount)
 	}
-	isCurrent := c.server.node.GetCatalogStatus().IsCurrent && confirmation.IsCatalogConfirmed
+	catalog, isCatalogConfirmed := node.GetCatalogAfter(confirmation, c.server.node)
 	t := c.server.getTopology()
-	topics, hasUnconfirmed := c.selectMetadataTopics(t, request, isCurrent), false
+	topics, hasUnconfirmed := c.selectMetadataTopics(t, request), false
 	for index, topic := range topics {
+		if absence, isAbsent := errors.AsType[*localAbsence](topic.err); isAbsent {
+			if topics[index].err = errTopicUnconfirmed; isCatalogConfirmed {
+				if err := absence.resolve(catalog); !errors.Is(err, errCatalogLoading) {
+					topics[index].err = err
+				}
+			}
+		}
 		if topic.topic != nil && !confirmation.IsConfirmed(topic.topic) {
 			topics[index].topic, topics[index].err = nil, errTopicUnconfirmed
 		}
@@ -203,7 +210,7 @@ func (c *call) waitForElections(ctx context.Context, request *kmsg.MetadataReque
 
 // listRequestedTopics omits the topics that would get an error.
 func (c *call) listRequestedTopics(t *topology, request *kmsg.MetadataRequest) (topics []*controller.Topic) {
-	for _, selected := range c.selectMetadataTopics(t, request, true) {
+	for _, selected := range c.selectMetadataTopics(t, request) {
 		if selected.topic != nil {
 			topics = append(topics, selected.topic)
 		}
@@ -211,7 +218,7 @@ func (c *call) listRequestedTopics(t *topology, request *kmsg.MetadataRequest) (
 	return topics
 }
 
-func (c *call) selectMetadataTopics(t *topology, request *kmsg.MetadataRequest, isCatalogCurrent bool) []metadataTopic {
+func (c *call) selectMetadataTopics(t *topology, request *kmsg.MetadataRequest) []metadataTopic {
 	var topics []metadataTopic
 	if request.Topics == nil || (c.version == 0 && len(request.Topics) == 0) {
 		for _, name := range slices.Sorted(maps.Keys(t.catalog.Topics)) {
@@ -227,13 +234,13 @@ func (c *call) selectMetadataTopics(t *topology, request *kmsg.MetadataRequest, 
 		var topic *controller.Topic
 		if requested.TopicID != [16]byte{} || requested.Topic == nil {
 			if topic = t.topicsByID[requested.TopicID]; topic == nil {
-				result.err = errUnknownTopicID
+				result.err = &localAbsence{id: &requested.TopicID}
 			} else {
 				result.err = c.checkDescribeRight(topic.Name)
 			}
 		} else if result.err = c.checkDescribeRight(*requested.Topic); result.err == nil {
 			if topic = t.catalog.Topics[*requested.Topic]; topic == nil || topic.IsHidden() {
-				result.err = errUnknownTopic
+				result.err = newMissingTopic(*requested.Topic)
 				if invalid := controller.ValidateTopicName(*requested.Topic); invalid != nil {
 					result.err = refuse(kerr.InvalidTopicException, invalid.Message)
 				}
@@ -247,10 +254,6 @@ func (c *call) selectMetadataTopics(t *topology, request *kmsg.MetadataRequest, 
 			result.name, result.topic = &topic.Name, topic
 		case !c.server.node.GetCatalogStatus().IsCurrent || errors.Is(result.err, errRightsUnconfirmed):
 			result.err = errTopicUnconfirmed
-		case errors.Is(result.err, errUnknownTopic) || errors.Is(result.err, errUnknownTopicID):
-			if !isCatalogCurrent || requested.Topic != nil && t.catalog.CheckNameIsFree(*requested.Topic) != nil {
-				result.err = errTopicUnconfirmed
-			}
 		}
 		topics = append(topics, result)
 	}

@@ -19,7 +19,7 @@ func (c *call) handleOffsetForLeaderEpoch(request *kmsg.OffsetForLeaderEpochRequ
 		for index, requested := range requestedTopic.Partitions {
 			result := &results[index]
 			*result = kmsg.OffsetForLeaderEpochResponseTopicPartition{Partition: requested.Partition, LeaderEpoch: -1, EndOffset: -1}
-			group, err := getGroup(topic, topicErr, requested.Partition)
+			group, err := c.resolveGroup(topic, topicErr, requested.Partition)
 			if result.ErrorCode = getReadErrorCode(err); err != nil || requested.LeaderEpoch < 0 {
 				continue
 			}

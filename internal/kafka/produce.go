@@ -106,6 +106,7 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 	var topic *controller.Topic
 	var topicErr error
 	var topicKey string
+	var absent []*producePartition
 	for index := range p.partitions {
 		partition := &p.partitions[index]
 		if index == 0 || partition.topicKey != topicKey {
@@ -124,6 +125,9 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 		}
 		if err != nil {
 			partition.result.Err = c.refuseBatch(partition, err)
+			if _, isAbsent := errors.AsType[*localAbsence](err); isAbsent {
+				absent = append(absent, partition)
+			}
 		}
 		partition.records = nil
 	}
@@ -132,6 +136,9 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 	}
 	if p.copyBytes > 0 {
 		p.reserved.ForceResize(p.getCost())
+	}
+	if len(absent) > 0 {
+		c.confirmAbsentPartitions(absent)
 	}
 	p.completeOne()
 
@@ -207,7 +214,7 @@ func (p *produce) findTopic(topicKey string, requestErr error) (*controller.Topi
 	copy(id[:], topicKey)
 	topic, err := c.findProduceTopic(c.server.getTopicName(id))
 	if err == nil && topic.ID != id {
-		return nil, errUnknownTopicID // recreated between the two lookups
+		return nil, errCatalogLoading // recreated between the two lookups
 	}
 	return topic, err
 }

@@ -15,6 +15,7 @@ import (
 	"pacelog/internal/kafka/kafkatest"
 	"pacelog/internal/node"
 	"pacelog/internal/replica"
+	"pacelog/internal/version"
 )
 
 func TestProduceInEveryVersion(t *testing.T) {
@@ -108,6 +109,7 @@ func TestProduceRefusesBadBatchesSeparately(t *testing.T) {
 
 func TestTransactionsAreRefusedBeforeTheUpgradeIsFinalized(t *testing.T) {
 	h := startHarness(t)
+	h.node.setClusterVersion(version.Cluster5 - 1)
 	c := h.connect()
 	request := newProduce(11, testTopic, 0, buildBatch(10))
 	request.TransactionID = new("t")

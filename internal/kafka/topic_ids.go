@@ -2,8 +2,6 @@ package kafka
 
 import (
 	"github.com/twmb/franz-go/pkg/kerr"
-
-	"pacelog/internal/node"
 )
 
 const topicIDBytes = 16
@@ -20,11 +18,7 @@ func (s *Server) getTopicName(id [16]byte) (string, error) {
 	if topic := s.node.GetCatalog().GetTopicByID(id); topic != nil && !topic.IsHidden() {
 		return topic.Name, nil
 	}
-	// The catalog is read again because it may have become current since the first lookup.
-	if isCurrent := s.node.GetCatalogStatus().IsCurrent; !isCurrent || s.getTopology().topicsByID[id] != nil {
-		return "", errCatalogLoading
-	}
-	return "", errUnknownTopicID
+	return "", &localAbsence{id: new(id)}
 }
 
 // unknownTopicName stands for a topic ID that names no topic. It is not a valid name.
@@ -42,7 +36,7 @@ func (r *topicIDResolver) resolveID(id [16]byte) string {
 	name, err := r.server.getTopicName(id)
 	if err != nil && r.unknownCode == 0 {
 		r.unknownCode = kerr.CoordinatorLoadInProgress.Code
-		if _, err := node.GetConfirmedCatalog(r.ctx, r.server.node); err == nil {
+		if _, err := r.confirmCatalog(); err == nil {
 			r.unknownCode = kerr.UnknownTopicID.Code
 		}
 		name, _ = r.server.getTopicName(id)

@@ -12,6 +12,7 @@ import (
 
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
+	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/node/transactions"
 	"pacelog/internal/replica"
@@ -88,6 +89,16 @@ func (c *call) fillTransactionState(result *kmsg.DescribeTransactionsResponseTra
 	result.State, result.TimeoutMillis, result.StartTimestamp = d.Status, int32(d.Timeout.Milliseconds()), d.StartTime
 	result.ProducerID, result.ProducerEpoch = d.Producer.ID, d.Producer.Epoch
 	catalog, indexes := c.server.node.GetCatalog(), map[string]int{}
+	if slices.ContainsFunc(d.Groups, func(id ids.Group) bool {
+		return catalog.Groups[id] == nil && !catalog.IsDeleted(id) || catalog.IsHiddenGroup(id)
+	}) {
+		confirmed, err := c.confirmCatalog() // before a partition is omitted
+		if err != nil {
+			result.ErrorCode = kerr.CoordinatorLoadInProgress.Code
+			return
+		}
+		catalog = confirmed.GetCatalog()
+	}
 	for _, id := range d.Groups {
 		group := catalog.Groups[id]
 		if group == nil || !c.principal.CanDescribe(group.Topic) {
@@ -113,7 +124,7 @@ func (c *call) handleDescribeProducers(request *kmsg.DescribeProducersRequest) *
 		results := make([]kmsg.DescribeProducersResponseTopicPartition, len(requested.Partitions))
 		response.Topics[topicIndex] = kmsg.DescribeProducersResponseTopic{Topic: requested.Topic, Partitions: results}
 		for index, partition := range requested.Partitions {
-			group, err := getGroup(topic, topicErr, partition)
+			group, err := c.resolveGroup(topic, topicErr, partition)
 			var found node.LookupResult
 			if err == nil && producerCount >= maxDescribedProducerCount {
 				err = node.ErrUnavailable
@@ -160,7 +171,7 @@ func (c *call) handleWriteTxnMarkers(request *kmsg.WriteTxnMarkersRequest) *kmsg
 			topicResult := kmsg.WriteTxnMarkersResponseMarkerTopic{Topic: requested.Topic}
 			topic, topicErr := c.server.getTopic(requested.Topic)
 			for _, partition := range requested.Partitions {
-				group, err := getGroup(topic, cmp.Or(markerErr, topicErr), partition)
+				group, err := c.resolveGroup(topic, cmp.Or(markerErr, topicErr), partition)
 				if err == nil {
 					_, err = awaitResult(c.ctx, func(done func(struct{}, error)) {
 						producer := transactions.Producer{ID: marker.ProducerID, Epoch: marker.ProducerEpoch}

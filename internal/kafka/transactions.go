@@ -15,6 +15,7 @@ import (
 	"pacelog/internal/node"
 	"pacelog/internal/node/transactions"
 	"pacelog/internal/replica"
+	"pacelog/internal/version"
 )
 
 // Transaction protocol version 2 (KIP-890) applies from these request versions on. A client selects them once the
@@ -114,8 +115,13 @@ func (c *call) findTransactionCoordinator(ctx context.Context, transactionalID s
 			if b, isAlive := c.server.getTopology().findBroker(c.server.node.GetGroupView(group).Leader); isAlive {
 				return b, nil
 			}
-		} else if err := coordinators.CreateTopic(); err != nil && c.server.node.GetCatalogStatus().IsCurrent {
-			return broker{}, c.refuseBeforeFinalization(err)
+		} else if err := coordinators.CreateTopic(); err != nil {
+			if catalog, confirmationErr := c.confirmCatalog(); confirmationErr == nil {
+				if refusal := c.refuseBeforeFinalization(catalog); refusal != nil {
+					return broker{}, refusal
+				}
+				_ = coordinators.CreateTopic() // the local catalog now shows the finalization
+			}
 		}
 		select {
 		case <-changed:
@@ -125,9 +131,13 @@ func (c *call) findTransactionCoordinator(ctx context.Context, transactionalID s
 	}
 }
 
-// refuseBeforeFinalization returns a refusal that the client does not retry. librdkafka retries every code but a failed
-// authorization, and prints the message; other clients would print only that code.
-func (c *connection) refuseBeforeFinalization(err error) error {
+// refuseBeforeFinalization returns nil, or a refusal that the client does not retry. librdkafka retries every code but a
+// failed authorization, and prints the message; other clients would print only that code.
+func (c *connection) refuseBeforeFinalization(catalog node.ConfirmedCatalog) error {
+	if catalog.ClusterVersion >= version.Cluster5 {
+		return nil
+	}
+	err := transactions.ErrNotFinalized
 	if c.logRefusal(err); c.hasTrait(retriesUnsupportedVersion) {
 		return refuse(kerr.TransactionalIDAuthorizationFailed, err.Error())
 	}
@@ -172,7 +182,7 @@ func (c *call) handleAddPartitionsToTxn(request *kmsg.AddPartitionsToTxnRequest)
 		result := kmsg.AddPartitionsToTxnResponseTopic{Topic: requested.Topic}
 		topic, topicErr := c.findProduceTopic(requested.Topic, requestErr)
 		for _, partition := range requested.Partitions {
-			group, err := getGroup(topic, topicErr, partition)
+			group, err := c.resolveGroup(topic, topicErr, partition)
 			if errors.Is(err, errCatalogLoading) {
 				err = transactions.ErrLoading
 			}

@@ -7,6 +7,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/node/access"
+	"pacelog/internal/version"
 )
 
 // ErrCatalogUnconfirmed wraps ErrUnavailable.
@@ -18,15 +19,42 @@ type CatalogSource interface {
 	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(TopicConfirmation))
 }
 
-// GetConfirmedCatalog returns a catalog that holds every change that had committed before the call, or
-// ErrCatalogUnconfirmed. Every definite answer about the cluster needs one. It blocks, so components on the loop call
-// metadata.Service.ConfirmCatalog instead.
-func GetConfirmedCatalog(ctx context.Context, source CatalogSource) (*controller.Catalog, error) {
+// ConfirmedCatalog is a catalog that holds every change that had committed before a confirmation, without which
+// none can be constructed. Code that answers "absent" or "none", or refuses a request for good, takes this type.
+type ConfirmedCatalog struct{ *embeddedCatalog }
+
+// embeddedCatalog makes the field of ConfirmedCatalog private, and leaves the catalog's own fields readable.
+type embeddedCatalog = controller.Catalog
+
+// GetCatalog returns the catalog for code that needs no confirmation.
+func (c ConfirmedCatalog) GetCatalog() *controller.Catalog { return c.embeddedCatalog }
+
+// GetConfirmedCatalog returns ErrCatalogUnconfirmed without an answer from the metadata leader, at once if the node
+// knows that there is none. It blocks, so components on the loop call metadata.Service.ConfirmCatalog instead.
+func GetConfirmedCatalog(ctx context.Context, source CatalogSource) (ConfirmedCatalog, error) {
 	ctx, cancel := context.WithTimeout(ctx, access.ConfirmationTimeout+time.Second) // for a loop that does not answer
 	defer cancel()
-	result, err := Await(ctx, func(done func(TopicConfirmation)) { source.ConfirmTopics(nil, false, done) })
-	if err != nil || !result.IsCatalogConfirmed {
-		return nil, ErrCatalogUnconfirmed
+	result, _ := Await(ctx, func(done func(TopicConfirmation)) { source.ConfirmTopics(nil, false, done) })
+	if catalog, isConfirmed := GetCatalogAfter(result, source); isConfirmed { // the result of an error confirms nothing
+		return catalog, nil
 	}
-	return source.GetCatalog(), nil
+	return ConfirmedCatalog{}, ErrCatalogUnconfirmed
+}
+
+// GetCatalogAfter returns the catalog that a result of ConfirmTopics has confirmed, if the metadata leader took part.
+func GetCatalogAfter(result TopicConfirmation, source CatalogSource) (catalog ConfirmedCatalog, isConfirmed bool) {
+	if !result.IsCatalogConfirmed {
+		return ConfirmedCatalog{}, false
+	}
+	return ConfirmedCatalog{source.GetCatalog()}, true
+}
+
+// HasClusterVersion reports whether the cluster is finalized to required. Cluster versions only grow, so only the
+// answer false needs a confirmation, and can fail with ErrCatalogUnconfirmed.
+func HasClusterVersion(ctx context.Context, source CatalogSource, required version.Cluster) (bool, error) {
+	if source.GetCatalog().ClusterVersion >= required {
+		return true, nil
+	}
+	catalog, err := GetConfirmedCatalog(ctx, source)
+	return err == nil && catalog.ClusterVersion >= required, err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/node"
 	"pacelog/internal/version"
 )
 
@@ -29,6 +30,11 @@ func (c *Coordinator) HandleConsumerHeartbeat(
 	if refusal := validateConsumerHeartbeat(request); refusal != nil {
 		return refusal
 	}
+	if request.MemberEpoch == joinEpoch {
+		if refusal := c.checkConsumerProtocol(ctx); refusal != nil {
+			return refusal
+		}
+	}
 	p, code := c.lockPartition(ctx, request.Group)
 	if code != 0 {
 		return RefuseConsumerHeartbeat(code, "")
@@ -43,6 +49,18 @@ func (c *Coordinator) HandleConsumerHeartbeat(
 		return RefuseConsumerHeartbeat(code, "") // the member's retry has all fields, and so gets the assignment again
 	}
 	return response
+}
+
+// checkConsumerProtocol returns a refusal unless the cluster version permits the consumer protocol.
+func (c *Coordinator) checkConsumerProtocol(ctx context.Context) *kmsg.ConsumerGroupHeartbeatResponse {
+	switch isFinalized, err := node.HasClusterVersion(ctx, c.node, version.Cluster5); {
+	case err != nil:
+		return RefuseConsumerHeartbeat(kerr.CoordinatorLoadInProgress.Code, err.Error())
+	case !isFinalized:
+		return RefuseConsumerHeartbeat(kerr.UnsupportedVersion.Code,
+			"group.protocol=consumer needs cluster version 5: run `pacelog cluster finalize-upgrade`, or use group.protocol=classic")
+	}
+	return nil
 }
 
 func validateConsumerHeartbeat(request *kmsg.ConsumerGroupHeartbeatRequest) *kmsg.ConsumerGroupHeartbeatResponse {
@@ -86,9 +104,8 @@ func (g *group) prepareConsumerProtocol(ctx context.Context, isJoin bool) *kmsg.
 		return RefuseConsumerHeartbeat(kerr.CoordinatorLoadInProgress.Code, "")
 	case g.consumers != nil:
 		return nil
-	case n.GetCatalog().ClusterVersion < version.Cluster5:
-		return RefuseConsumerHeartbeat(kerr.UnsupportedVersion.Code,
-			"group.protocol=consumer needs cluster version 5: run `pacelog cluster finalize-upgrade`, or use group.protocol=classic")
+	case n.GetCatalog().ClusterVersion < version.Cluster5: // a recovery has replaced the catalog since checkConsumerProtocol
+		return RefuseConsumerHeartbeat(kerr.CoordinatorLoadInProgress.Code, "")
 	}
 	if code := g.checkMemberRoom(memberOverheadBytes); code != 0 {
 		return RefuseConsumerHeartbeat(code, "")

@@ -75,6 +75,10 @@ func findLogGroup(catalog *controller.Catalog, key topicPartition) ids.Group {
 	return 0
 }
 
+func hasTopicID(catalog *controller.Catalog, name string, id topicID) bool {
+	return catalog.Topics[name] != nil && catalog.Topics[name].ID == id
+}
+
 // resolveCommits returns the offsets to store, and sets the code of the other commits.
 func (p *offsetsPartition) resolveCommits(request *kmsg.OffsetCommitRequest, commits []requestedCommit, confirmation node.TopicConfirmation) map[topicPartition]committedOffset {
 	// The catalog is read under the mutex, so a deleted topic's offset never follows one of its successor.
@@ -83,7 +87,7 @@ func (p *offsetsPartition) resolveCommits(request *kmsg.OffsetCommitRequest, com
 	for _, requested := range commits {
 		requested.offset.commitMillis = now
 		requested.offset.logGroup, *requested.code = resolvePartition(catalog, confirmation, requested.key)
-		if *requested.code == 0 && requested.topicID != (topicID{}) && requested.topicID != catalog.Topics[requested.key.topic].ID {
+		if *requested.code != kerr.CoordinatorLoadInProgress.Code && requested.topicID != (topicID{}) && !hasTopicID(catalog, requested.key.topic, requested.topicID) {
 			*requested.code = kerr.UnknownTopicID.Code
 		}
 		if *requested.code == 0 && p.groups[request.Group].mayCommitToDeletedTopic(catalog, request.MemberID, catalog.Topics[requested.key.topic]) {

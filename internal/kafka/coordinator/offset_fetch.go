@@ -110,7 +110,8 @@ func memoizeDenials(checkTopic TopicCheck) TopicCheck {
 	}
 }
 
-// selectOffsets copies the requested offsets that pass checkTopic. g may be nil.
+// selectOffsets copies the requested offsets that pass checkTopic. It keeps those of a hidden topic for dropStaleOffsets,
+// because the topic may have been undeleted. g may be nil.
 func (g *group) selectOffsets(topics []kmsg.OffsetFetchRequestGroupTopic, checkTopic TopicCheck) map[topicPartition]committedOffset {
 	if g == nil {
 		return nil
@@ -130,11 +131,13 @@ func (g *group) selectOffsets(topics []kmsg.OffsetFetchRequestGroupTopic, checkT
 				offsets[key] = fallback
 			} else if exists {
 				offsets[key] = offset
+			} else if hasWildcardFallback && fallback.logGroup == 0 {
+				offsets[key] = fallback // the partition needs one if it exists after all
 			}
 		}
 	}
 	maps.DeleteFunc(offsets, func(key topicPartition, offset committedOffset) bool {
-		return key == wildcardFallbackKey || offset.isOrphaned(catalog) || checkTopic(key.topic) != 0
+		return key == wildcardFallbackKey || offset.logGroup != 0 && catalog.IsDeleted(offset.logGroup) || checkTopic(key.topic) != 0
 	})
 	return offsets
 }
@@ -149,7 +152,10 @@ func (p *offsetsPartition) dropStaleOffsets(ctx context.Context, offsets map[top
 		if code != 0 && code != kerr.UnknownTopicOrPartition.Code {
 			return nil, code
 		}
-		if logGroup != offset.logGroup {
+		if offset.logGroup == 0 && logGroup != 0 { // selectOffsets did not know the partition
+			return nil, kerr.CoordinatorLoadInProgress.Code
+		}
+		if logGroup == 0 || logGroup != offset.logGroup {
 			delete(offsets, key)
 		}
 	}

@@ -27,8 +27,8 @@ type committedOffset struct {
 	recordOffset int64 // in the offsets topic
 }
 
-// isOrphaned reports that the offset's topic was deleted, even if another now has its name. A catalog that
-// is behind reports a live topic as deleted only until its undeletion has succeeded.
+// isOrphaned reports that the offset's topic was deleted, even if another now has its name. It serves
+// monitoring only, because a catalog that is behind reports an undeleted topic as deleted.
 func (o committedOffset) isOrphaned(catalog *controller.Catalog) bool {
 	return catalog.IsDeleted(o.logGroup) || catalog.IsHiddenGroup(o.logGroup)
 }
