@@ -200,12 +200,6 @@ func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limits coldL
 		if read.nextOffset == part.NextOffset || (read.bytes > limits.clientBytes && !limits.isFirst) {
 			return
 		}
-		// Compaction may meanwhile have dropped records for later ones, which the position must cover.
-		current := g.GetPosition(part.Position.IsLeader)
-		if current.CompactionPoint > part.Position.LogEnd && current.LogEnd > part.Position.LogEnd {
-			part.Position.AppliedIndex, part.Position.LogEnd = current.AppliedIndex, current.LogEnd
-		}
-		part.Position.CompactionPoint = current.CompactionPoint
 		part.Chunks, part.NextOffset = read.chunks, read.nextOffset
 		r.hasEmptyRange = r.hasEmptyRange || read.bytes == 0
 		s.Counters.ReadBytes += int64(read.bytes)

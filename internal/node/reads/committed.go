@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/node/access"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/storage/segment"
 )
 
 // A read with IsCommittedOnly ends at the last stable offset, and the node removes the aborted batches from it. Kafka
@@ -16,6 +17,9 @@ import (
 
 // maxAbortedSkipTime bounds how long beyond its MaxWait a read passes over aborted batches in search of a record.
 const maxAbortedSkipTime = time.Second
+
+// pageCostBytes counts against maxTaskBytes for each page of the index of aborted transactions.
+const pageCostBytes = 4 << 10
 
 // getReadEnd returns the offset at which the request stops reading part.
 func (r *Request) getReadEnd(part *GroupRead) int64 {
@@ -41,8 +45,11 @@ func (r *pendingRead) startFiltering() (isStarted bool) {
 			r.openCount, isStarted = 1, true
 		}
 		r.openCount++
-		search := state.abortedIndex.StartSearch(batch.Batch(part.Chunks[0]).GetBaseOffset(), part.NextOffset, state.group.GetState().ListLostOffsets())
-		r.service.readPages(state.group, &search, func(err error) {
+		var search aborted.Search
+		if offsets := findTransactionalRange(part.Chunks); offsets.Start < offsets.End {
+			search = state.abortedIndex.StartSearch(offsets.Start, offsets.End, state.group.GetState().ListLostOffsets())
+		}
+		r.readPages(state.group, &search, func(err error) {
 			if err != nil {
 				part.Err, part.Chunks, part.NextOffset = nodeerr.ErrUnavailable, nil, part.Offset
 			} else {
@@ -57,6 +64,21 @@ func (r *pendingRead) startFiltering() (isStarted bool) {
 	return isStarted
 }
 
+// findTransactionalRange returns the smallest range with all batches in chunks that may be aborted.
+func findTransactionalRange(chunks [][]byte) (offsets segment.Range) {
+	for _, chunk := range chunks {
+		for data := range batch.Split(chunk) {
+			if data.IsTransactional() && !data.IsControl() {
+				if offsets.End == 0 {
+					offsets.Start = data.GetBaseOffset()
+				}
+				offsets.End = data.GetNextOffset()
+			}
+		}
+	}
+	return offsets
+}
+
 func (r *pendingRead) filterPart(state *readPart, part *GroupRead, transactions aborted.Set) {
 	stableEnd := part.Position.StableEnd
 	if len(transactions) == 0 && part.NextOffset <= stableEnd {
@@ -65,9 +87,15 @@ func (r *pendingRead) filterPart(state *readPart, part *GroupRead, transactions 
 	part.Chunks = filterChunks(part.Chunks, func(data batch.Batch) bool {
 		return data.GetBaseOffset() < stableEnd && !transactions.Contains(data)
 	})
-	if part.NextOffset = min(part.NextOffset, stableEnd); len(part.Chunks) == 0 {
-		state.isFiltered = false
-		r.hasEmptyRange = r.hasEmptyRange || r.service.Now() < r.startTime+r.request.MaxWait+maxAbortedSkipTime
+	if part.NextOffset = min(part.NextOffset, stableEnd); len(part.Chunks) > 0 {
+		return
+	}
+	state.isFiltered = false
+	part.NextOffset = min(getState(state.group).skipAbortedRange(part.NextOffset), stableEnd)
+	if r.service.Now() < r.startTime+r.request.MaxWait+maxAbortedSkipTime {
+		r.hasEmptyRange = true
+	} else {
+		getState(state.group).addAbortedRange(segment.Range{Start: part.Offset, End: part.NextOffset})
 	}
 }
 
@@ -91,8 +119,8 @@ func filterChunks(chunks [][]byte, shouldKeep func(batch.Batch) bool) (kept [][]
 	return kept
 }
 
-// readPages gives search what it needs from the local replica. A page in a gap is an error.
-func (s *Service) readPages(g *group.Group, search *aborted.Search, done func(error)) {
+// readPages gives search what it needs from the local replica. A leader reads a page in its gap from another member.
+func (r *pendingRead) readPages(g *group.Group, search *aborted.Search, done func(error)) {
 	offsets, isNeeded := search.GetNextRead()
 	if !isNeeded {
 		done(nil)
@@ -102,18 +130,27 @@ func (s *Service) readPages(g *group.Group, search *aborted.Search, done func(er
 	if offsets.End == offsets.Start+1 {
 		maxBytes = 1
 	}
+	addBatches := func(chunks [][]byte, nextOffset int64) {
+		if g.IsClosed {
+			done(nodeerr.ErrNotLeader)
+		} else if err := search.AddBatches(chunks, nextOffset); err != nil {
+			done(err)
+		} else {
+			r.runOrYield(max(maxBytes, pageCostBytes), func() { r.readPages(g, search, done) })
+		}
+	}
 	request := &Request{
 		Groups:      []GroupRead{{Group: g.ID, Offset: offsets.Start, MaxBytes: maxBytes, Term: access.NoTerm}},
 		Consistency: access.Local, MaxBytes: maxBytes, searchEnd: offsets.End, passesGaps: true,
 	}
 	request.Done = func() {
-		if part := &request.Groups[0]; g.IsClosed {
-			done(nodeerr.ErrNotLeader)
-		} else if err := search.AddBatches(part.Chunks, part.NextOffset); err != nil {
-			done(err)
-		} else {
-			s.readPages(g, search, done)
+		if part := &request.Groups[0]; part.Err == nil || g.IsClosed || g.GetLeaderTerm() == 0 || len(g.GetGaps()) == 0 {
+			addBatches(part.Chunks, part.NextOffset)
+			return
 		}
+		remote := &coldRead{service: r.service, group: g, requested: segment.Range(offsets), limitBytes: maxBytes, nextOffset: offsets.Start, readsGap: true}
+		remote.onDone = func() { addBatches(remote.chunks, remote.nextOffset) }
+		remote.readChunk()
 	}
-	s.StartRead(request, true)
+	r.service.StartRead(request, true)
 }

@@ -43,6 +43,12 @@ func (c *gapSearch) searchNextRange() {
 		return // the wait has expired
 	}
 	if c.remaining.Start >= c.remaining.End || (c.result.Offset >= 0 && c.lookup.Kind == LookupTimestamp) {
+		if isSearchOvertaken(c.group, c.lookup, &c.result) {
+			c.result.Offset, c.result.Timestamp = -1, -1
+			c.remaining = segment.Range{Start: c.group.GetState().LogStart, End: c.result.Position.LogEnd}
+			c.searchNextRange()
+			return
+		}
 		c.wait.finish()
 		c.result.OffsetTerm = c.group.GetTermStarts().GetTermAtOffset(c.result.Offset)
 		c.lookup.Done(c.result)

@@ -49,7 +49,7 @@ func (s *Service) answerLookup(g *group.Group, lookup *Lookup, result LookupResu
 		return
 	case LookupTimestamp, LookupMaxTimestamp:
 		if s.canSearch(g, lookup) {
-			s.queueTimestampSearch(g, lookup, result)
+			s.queueTimestampSearch(g, lookup, result, nil)
 			return
 		}
 		s.Backfill.RequireBackfill(g)
@@ -74,12 +74,16 @@ func (s *Service) canSearch(g *group.Group, lookup *Lookup) bool {
 	return appliedOffset == g.GetState().NextOffset
 }
 
-func (s *Service) queueTimestampSearch(g *group.Group, lookup *Lookup, result LookupResult) {
+// queueTimestampSearch takes the wait of the lookup's earlier search, or nil.
+func (s *Service) queueTimestampSearch(g *group.Group, lookup *Lookup, result LookupResult, wait *diskWait) {
 	refuse := func() {
 		result.Err = nodeerr.ErrUnavailable
 		lookup.Done(result)
 	}
-	state, wait := getState(g), s.startDiskWait(g, lookup.Consistency, refuse)
+	if wait == nil {
+		wait = s.startDiskWait(g, lookup.Consistency, refuse)
+	}
+	state := getState(g)
 	state.timestampSearches = append(state.timestampSearches, func() {
 		if wait.refuse != nil && s.canSearch(g, lookup) {
 			result.Position = g.GetPosition(result.Position.IsLeader)
@@ -89,6 +93,13 @@ func (s *Service) queueTimestampSearch(g *group.Group, lookup *Lookup, result Lo
 		}
 	})
 	s.startTimestampSearches(g)
+}
+
+// isSearchOvertaken reports whether a compaction may have removed the answer to lookup in favor of a record that the search
+// with result has not covered. If so, the position of result covers that record.
+func isSearchOvertaken(g *group.Group, lookup *Lookup, result *LookupResult) bool {
+	isFinal := lookup.Kind == LookupTimestamp && result.Offset >= 0 && result.Offset < result.Position.StableEnd
+	return advanceOvertakenPosition(g, &result.Position) && !isFinal
 }
 
 func (s *Service) startTimestampSearches(g *group.Group) {
@@ -136,10 +147,17 @@ func (s *Service) findTimestamp(g *group.Group, lookup *Lookup, result LookupRes
 	}, func(err error) {
 		getState(g).runningTimestampCount--
 		defer s.startTimestampSearches(g)
+		result := result
+		result.Offset, result.Timestamp = search.Offset, search.Timestamp
+		// The leader that has asked for a searchRange checks its own position.
+		if lookup.searchRange == nil && (isSearchOvertaken(g, lookup, &result) || g.GetStoredEnd(stored.Start) < stored.End && g.GetState().LogStart > stored.Start) {
+			result.Offset, result.Timestamp = -1, -1
+			s.queueTimestampSearch(g, lookup, result, wait)
+			return
+		}
 		if !wait.finish() {
 			return
 		}
-		result.Offset, result.Timestamp = search.Offset, search.Timestamp
 		// The search skips any range that the store has dropped meanwhile. A closed replica's coverage is stale.
 		isIntact := !g.IsClosed && g.GetCoverage().DamageCount == damageCount && g.GetStoredEnd(stored.Start) >= stored.End
 		result.OffsetTerm = g.GetTermStarts().GetTermAtOffset(result.Offset)

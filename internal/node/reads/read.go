@@ -19,6 +19,13 @@ const compactedEndDelay = 5 * time.Millisecond
 // waitCheckInterval precedes each check whether a wait must end early, so no client spins.
 const waitCheckInterval = 100 * time.Millisecond
 
+const (
+	// maxTaskBytes bounds what the repetitions of one read collect in one task of the loop, and so their depth on the stack.
+	maxTaskBytes = 256 << 10
+	// partCostBytes counts against maxTaskBytes for each part in each repetition.
+	partCostBytes = 1 << 10
+)
+
 // pendingRead goes through three stages: confirm each group's leader, wait for data, and collect it. It repeats
 // the last two from each part's NextOffset if compaction has removed everything that a part read.
 type pendingRead struct {
@@ -39,6 +46,7 @@ type pendingRead struct {
 	// hasEmptyRange is set when a part has advanced without finding a batch.
 	hasEmptyRange   bool
 	isMemoryRefused bool
+	taskBytes       int // since the last yield; see maxTaskBytes
 }
 
 type readPart struct {
@@ -128,16 +136,7 @@ func (r *pendingRead) checkParts() (isReady bool) {
 	hasUnstableBatches := false
 	for i, state := range r.parts {
 		part, g := &r.request.Groups[i], state.group
-		if g != nil {
-			part.Position = g.GetPosition(state.leaderTerm != 0 || r.request.passesGaps)
-			r.parts[i].abortedIndex = g.GetState().Aborted
-		}
-		if part.Err == nil {
-			part.Err = r.checkFollowerPart(i)
-		}
-		if part.Err == nil {
-			part.Err = r.service.checkRead(g, part, state.leaderTerm)
-		}
+		r.checkPart(i)
 		readEnd := r.request.getReadEnd(part)
 		hasUnstableBatches = hasUnstableBatches || readEnd < part.Position.LogEnd
 		if part.Err != nil {
@@ -156,6 +155,21 @@ func (r *pendingRead) checkParts() (isReady bool) {
 		r.availableBytes = max(r.availableBytes, minBytes) // A marker may release any amount, so each append wakes the read.
 	}
 	return isReady
+}
+
+// checkPart sets the position of the part at index, and its error unless it has one.
+func (r *pendingRead) checkPart(index int) {
+	state, part := &r.parts[index], &r.request.Groups[index]
+	if g := state.group; g != nil {
+		part.Position = g.GetPosition(state.leaderTerm != 0 || r.request.passesGaps)
+		state.abortedIndex = g.GetState().Aborted
+	}
+	if part.Err == nil {
+		part.Err = r.checkFollowerPart(index)
+	}
+	if part.Err == nil {
+		part.Err = r.service.checkRead(state.group, part, state.leaderTerm)
+	}
 }
 
 // checkFollowerPart returns why a follower cannot go on with the part at index of a LeaderOrFollower read, or nil.
@@ -299,7 +313,7 @@ func (r *pendingRead) collect() {
 				continue
 			}
 		}
-		budget, isFirst = budget-size, false
+		budget, isFirst, r.taskBytes = budget-size, false, r.taskBytes+size
 	}
 	r.finishPart()
 }
@@ -319,6 +333,7 @@ func (r *pendingRead) finishPart() {
 	if r.openCount > 0 || r.request.IsCommittedOnly && r.startFiltering() {
 		return
 	}
+	r.updateOvertakenParts()
 	request, hasEmptyRange := r.request, r.hasEmptyRange
 	r.hasEmptyRange = false
 	switch {
@@ -328,11 +343,22 @@ func (r *pendingRead) finishPart() {
 		request.IsMemoryRefused = r.isMemoryRefused && countRecordBytes(request.Groups) == 0
 		request.Done()
 	case request.WaitAtCompactedEnd && request.MaxWait > 0 && countRecordBytes(request.Groups) == 0:
-		r.deadline = max(r.deadline, r.startTime+request.MaxWait+request.CompactedEndExtension) + compactedEndDelay
-		r.collectOrWait()
+		r.deadline = max(r.deadline, r.startTime+request.MaxWait+request.CompactedEndExtension+compactedEndDelay)
+		r.runOrYield(len(r.parts)*partCostBytes+request.MinBytes, r.collectOrWait) // checkParts visits up to MinBytes
 	default:
-		r.collect()
+		r.runOrYield(len(r.parts)*partCostBytes, r.collect)
 	}
+}
+
+// runOrYield runs the next step of a repetition at once, or in a later task if this one has reached maxTaskBytes. A step
+// that finds its batches in memory ends without a wait, so a repetition is otherwise a recursion as deep as the log is long.
+func (r *pendingRead) runOrYield(costBytes int, step func()) {
+	if r.taskBytes += costBytes; r.taskBytes < maxTaskBytes {
+		step()
+		return
+	}
+	r.taskBytes = 0
+	r.service.Loop.Post(step)
 }
 
 func (s *Service) HasWokenReads() bool { return len(s.woken) > 0 }

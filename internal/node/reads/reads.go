@@ -5,6 +5,7 @@ import (
 	"pacelog/internal/node/attachment"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/process"
+	"pacelog/internal/storage/segment"
 )
 
 // Service holds the reads that wait for records or for memory.
@@ -37,6 +38,8 @@ type groupState struct {
 	readers      []*pendingRead
 	settledBytes int64
 	watches      []*Watch
+
+	abortedRanges []segment.Range // oldest first; see aborted_ranges.go
 
 	// The front ends bound timestampSearches, which wait for one of maxRunningTimestampCount to end.
 	timestampSearches     []func()

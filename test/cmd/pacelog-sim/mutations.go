@@ -61,7 +61,7 @@ var mutations = []mutation{
 	{"hide-stalled-commits", []edit{{"node/appends", "s.recordAppendFailure(g, errCommitStalled)", ""}}},
 	{"hide-leader-behind-broken-link", []edit{{"node/indirect", "view, isKnown := published.views[group]", "view, isKnown := direct, false"}}},
 	{"confirm-settings-before-storing", []edit{{"node/metadata", "s.distributeSettings(&command, deadline-propagationDeadlineMargin, done)", "done(nil)"}}},
-	{"label-before-compaction", []edit{{"node/reads", "current.CompactionPoint > part.Position.LogEnd &&", "false &&"}}},
+	{"label-before-compaction", []edit{{"node/reads", "current.CompactionPoint > position.StableEnd &&", "false &&"}}},
 	{"discard-unverified-suffix", []edit{{"raft", "prefix := min(g.GetLastIndex(), checkpoint.Index)", "prefix := g.commit"}}},
 	{"read-incomplete-snapshot", []edit{{"replica", "return r.localCoverage.coverage.GetReadableEnd(heldEnd)", "return heldEnd"}}},
 	{"purge-without-all-members", []edit{{"node/retention", "g.VisitProgress(func(", "_ = (func("}}},

@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"bytes"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/node"
+	"pacelog/internal/transport"
+)
+
+// newCommittedRead returns a request that reads one batch at a time from offset, and calls done on the leader's loop.
+func (s *scenario) newCommittedRead(offset int64, done func(*node.GroupRead)) *node.ReadRequest {
+	request := &node.ReadRequest{
+		Groups:      []node.GroupRead{{Group: dataGroup, Offset: offset, MaxBytes: 1, Term: node.NoTerm}},
+		Consistency: node.Linearizable, MaxBytes: 1, IsCommittedOnly: true,
+	}
+	request.Done = func() { done(&request.Groups[0]) }
+	return request
+}
+
+// abortBatchesInMemory restarts the servers with a memory limit that keeps all batches of the transaction in memory.
+func (s *scenario) abortBatchesInMemory(batchCount int) {
+	for _, restarted := range s.servers {
+		restarted.cutPower()
+		restarted.config.MemoryLimitBytes = 256 << 20
+		restarted.start()
+	}
+	s.leader = s.awaitLeader()
+	s.runTransaction(s.initClient(s.createCoordinators(time.Hour, nil), true), false, slices.Repeat([]string{"a"}, batchCount)...)
+	require.Zero(s.t, s.leader.getReplica(dataGroup).GetRecentStart())
+}
+
+func TestStackOfAReadDoesNotGrowWithTheAbortedBatches(t *testing.T) {
+	t.Parallel()
+	const batchCount = 1000
+	runScenario(t, 3, 3, func(s *scenario) {
+		s.abortBatchesInMemory(batchCount)
+		frameCount := 0
+		s.awaitCall("the read", func(done func(error)) {
+			s.leader.process.node.Read(s.newCommittedRead(0, func(read *node.GroupRead) {
+				frameCount = runtime.Callers(0, make([]uintptr, 100*batchCount))
+				require.EqualValues(t, batchCount+1, read.NextOffset)
+				done(read.Err)
+			}))
+		})
+		require.Less(t, frameCount, 2*batchCount)
+	})
+}
+
+// Some clients repeat a fetch that has returned no batch from the same offset.
+func TestRepeatedReadContinuesAfterTheAbortedBatchesThatItHasPassed(t *testing.T) {
+	t.Parallel()
+	const batchCount = 1000
+	runScenario(t, 3, 3, func(s *scenario) {
+		s.abortBatchesInMemory(batchCount)
+		readFromStart := func() (result node.GroupRead) {
+			leader := s.leader.process
+			s.awaitCall("the read", func(done func(error)) {
+				request := s.newCommittedRead(0, func(read *node.GroupRead) { result = *read; done(read.Err) })
+				request.Consistency = node.Local
+				leader.node.Read(request)
+				leader.loop.Post(func() { // follows the read's first task
+					leader.loop.Pause()
+					s.scheduler.After(1100*time.Millisecond, leader.loop.Resume)
+				})
+			})
+			s.scheduler.RunFor(2 * time.Second)
+			return result
+		}
+		require.Empty(t, readFromStart().Chunks, "the first read must reach its time limit")
+		for attemptCount := 0; len(readFromStart().Chunks) == 0; attemptCount++ {
+			require.Less(t, attemptCount, 10)
+		}
+	})
+}
+
+func TestLeaderReadsAPageOfAbortedTransactionsInItsGapFromAnotherMember(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 3, 3, func(s *scenario) {
+		returning, other := s.followers[0], s.followers[1]
+		client := s.initClient(s.createCoordinators(time.Hour, nil), true)
+		s.runTransaction(client, false, "a")
+		s.scheduler.RunFor(time.Second)
+		s.blockBackfill()
+		returning.cutPower()
+		for len(s.leader.getReplica(dataGroup).GetState().Aborted.Entries) == 0 || s.leader.getReplica(dataGroup).GetState().Aborted.Entries[0].Level == 0 {
+			s.runTransaction(client, false, "a")
+		}
+		require.NotEmpty(t, s.restartAndRejoin(returning).GetGaps())
+		other.cutPower()
+		s.appendKeys(s.leader, "d")
+		s.leader.cutPower()
+		other.start()
+		require.Same(t, returning, s.awaitLeader())
+		require.NotEmpty(t, returning.getReplica(dataGroup).GetGaps())
+		// Only the read's call and its reply pass, so the gap stays.
+		s.network.shouldDrop, s.network.getExtraDelay = nil, func(path route, lane transport.Lane, payload []byte) time.Duration {
+			if lane == transport.Bulk && path.from == returning.config.ID && !bytes.Contains(payload, []byte("node.read-gap")) {
+				return 5 * time.Second
+			}
+			return 0
+		}
+		read := s.readCommitted(returning, 0)
+		s.network.getExtraDelay = nil
+		require.NotEmpty(t, returning.getReplica(dataGroup).GetGaps())
+		require.NoError(t, read.Err)
+		require.EqualValues(t, 2, read.NextOffset)
+		s.leader.start()
+	})
+}
