@@ -63,14 +63,29 @@ func (c *leaderCall) startAttempt() {
 		c.scheduleRetry()
 		return
 	}
-	s.Indirect.CallByAnyRoute(leader, transport.Live, c.method, c.payload, callTimeout, func(result rpc.Result) {
-		reply := wire.Reader{Buffer: result.Payload}
-		if code := int(reply.GetByte()); result.Err == nil && reply.Err == nil && code < len(replyErrors) {
-			c.done(&reply, replyErrors[code])
-		} else {
+	s.callLeader(leader, c.method, c.payload, func(reply *wire.Reader, err error) {
+		if reply == nil {
 			c.scheduleRetry()
+		} else {
+			c.done(reply, err)
 		}
 	})
+}
+
+// callLeader makes one attempt. reply is nil unless the answer is final.
+func (s *Service) callLeader(leader ids.Node, method string, payload []byte, done func(reply *wire.Reader, err error)) {
+	s.Indirect.CallByAnyRoute(leader, transport.Live, method, payload, callTimeout, func(result rpc.Result) {
+		reply := wire.Reader{Buffer: result.Payload}
+		if code := int(reply.GetByte()); result.Err == nil && reply.Err == nil && code < len(replyErrors) {
+			done(&reply, replyErrors[code])
+		} else {
+			done(nil, nil)
+		}
+	})
+}
+
+func getNextRetryDelay(previous time.Duration) time.Duration {
+	return min(max(2*previous, minRetryDelay), maxRetryDelay)
 }
 
 func (c *leaderCall) scheduleRetry() {
@@ -78,6 +93,6 @@ func (c *leaderCall) scheduleRetry() {
 		c.startAttempt() // ends the call
 		return
 	}
-	c.retryDelay = min(max(2*c.retryDelay, minRetryDelay), maxRetryDelay)
+	c.retryDelay = getNextRetryDelay(c.retryDelay)
 	c.service.Loop.After(c.retryDelay, c.startAttempt)
 }

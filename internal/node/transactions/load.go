@@ -97,6 +97,9 @@ func (p *partition) finishLoad() {
 		if e.isOngoing() || e.hasPendingMarkers() {
 			p.activateEntry(e)
 		}
+	}
+	// Markers for deleted groups end at once, which reorders byUpdate.
+	for _, e := range p.active {
 		if e.hasPendingMarkers() {
 			p.startMarkers(e)
 		}

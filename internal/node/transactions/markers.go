@@ -15,30 +15,10 @@ func (p *partition) startMarkers(e *entry) {
 	e.markedSerial = e.ended.Serial
 	p.writer.waitForEntry(e, 0, func(err error) {
 		if err == nil {
-			for _, id := range slices.Clone(e.ended.groups) {
-				p.sendMarker(e, id)
-			}
+			job := &markerJob{partition: p, entry: e}
+			job.dispatchMarkers(slices.Clone(e.ended.groups))
 		}
 	})
-}
-
-func (p *partition) sendMarker(e *entry, id ids.Group) {
-	s := p.service
-	var w wire.Writer
-	w.PutUint(uint64(id))
-	e.ended.Encode(&w)
-	w.PutBool(e.isCommit)
-	w.PutUint(p.term)
-	call := &leaderCall{
-		service: s, group: id, method: methodMarker, payload: w.Buffer,
-		shouldStop: func() bool { return !p.isCurrent() || s.Metadata.GetCatalog().IsDeleted(id) },
-		done: func(*wire.Reader, error) {
-			if p.isCurrent() {
-				p.finishMarker(e, id)
-			}
-		},
-	}
-	call.startAttempt()
 }
 
 func (p *partition) finishMarker(e *entry, id ids.Group) {

@@ -12,13 +12,11 @@ import (
 	"pacelog/internal/wire"
 )
 
-// A recovery can lose a marker or a coordinator's records, and a restore has no coordinator's records. So that no
-// transaction stays open for that reason, a leader asks for the outcomes of its own: after its election, and periodically.
-
 const (
-	outcomeCheckInterval = 10 * time.Second
-	// outcomeRetryDelay follows a check that has failed.
-	outcomeRetryDelay = time.Second
+	// resolveTimeout ends the retries of a call for AbortTransaction.
+	resolveTimeout = 10 * time.Second
+	// markerPollInterval separates the checks whether a marker has committed.
+	markerPollInterval = time.Millisecond
 )
 
 // outcome is the second byte of a reply to methodOutcome.
@@ -30,86 +28,112 @@ const (
 	outcomeAbort
 )
 
-// WatchGroup is called periodically for each led group.
-func (s *Service) WatchGroup(g *group.Group) {
-	if state := getState(g); !state.isWatched && hasOpenTransactions(g) {
-		state.isWatched, s.watched = true, append(s.watched, g)
-	}
-}
-
-func hasOpenTransactions(g *group.Group) bool {
-	return !g.IsClosed && g.GetLeaderTerm() != 0 && len(g.ListProposedTransactions()) > 0
-}
-
-func (s *Service) checkWatchedGroups() {
-	s.watched = slices.DeleteFunc(s.watched, func(g *group.Group) bool {
-		getState(g).isWatched = hasOpenTransactions(g)
-		return !getState(g).isWatched
-	})
-	for _, g := range s.watched {
-		state := getState(g)
-		if state.openCallCount > 0 || state.checkedTerm == g.GetTerm() && s.Now() < state.nextCheckTime {
-			continue
-		}
-		state.checkedTerm, state.nextCheckTime = g.GetTerm(), s.Now()+outcomeCheckInterval
-		for _, open := range slices.Clone(g.ListProposedTransactions()) {
-			state.openCallCount++
-			s.resolveTransaction(g, open.Transaction, false, func(err error) {
-				if state.openCallCount--; err != nil {
-					state.nextCheckTime = min(state.nextCheckTime, s.Now()+outcomeRetryDelay)
-				}
-			})
-		}
-	}
-}
-
-// resolveTransaction writes the marker of an open transaction, unless it is ongoing. forcesAbort first makes it time out.
-func (s *Service) resolveTransaction(g *group.Group, transaction replica.Transaction, forcesAbort bool, done func(error)) {
-	term, deadline := g.GetTerm(), s.Now()+outcomeCheckInterval
-	isOpen := func() bool {
-		if g.IsClosed || g.GetLeaderTerm() != term {
-			return false
-		}
-		open := g.FindProposedTransaction(transaction.ProducerID)
-		return open != nil && open.Serial == transaction.Serial
-	}
-	finish := func(result outcome) {
-		switch {
-		case result == outcomeOngoing || !isOpen():
-			done(nil)
-		case !s.prepareLeader(g):
-			done(nodeerr.ErrNotLeader)
-		default:
-			s.proposeMarker(g, replica.MarkerProposal{Transaction: transaction, IsCommit: result == outcomeCommit, CoordinatorEpoch: -1}, done)
-		}
-	}
+// fetchOutcome asks the coordinator of transaction. forcesAbort first makes an ongoing one time out.
+func (s *Service) fetchOutcome(transaction replica.Transaction, forcesAbort bool, shouldStop func() bool, done func(outcome, error)) {
 	if transaction.ID == "" {
-		finish(outcomeAbort)
+		done(outcomeAbort, nil)
 		return
 	}
 	if s.findTopic() == nil {
 		_ = s.CreateTopic() // A recovery of the metadata group has lost the topic, or this node's catalog is behind.
-		done(nodeerr.ErrCoordinatorUnavailable)
+		done(outcomeOngoing, nodeerr.ErrCoordinatorUnavailable)
 		return
 	}
 	var w wire.Writer
 	transaction.Encode(&w)
 	w.PutBool(forcesAbort)
 	call := &leaderCall{
-		service: s, group: s.FindCoordinatorGroup(transaction.ID), method: methodOutcome, payload: w.Buffer,
-		shouldStop: func() bool { return !isOpen() || s.Now() >= deadline },
+		service: s, group: s.FindCoordinatorGroup(transaction.ID), method: methodOutcome, payload: w.Buffer, shouldStop: shouldStop,
 		done: func(reply *wire.Reader, err error) {
 			switch {
 			case errors.Is(err, nodeerr.ErrUnknownTransactionalID):
-				finish(outcomeAbort)
+				done(outcomeAbort, nil)
 			case err != nil:
-				done(err)
+				done(outcomeOngoing, err)
 			default:
-				finish(outcome(reply.GetByte()))
+				done(outcome(reply.GetByte()), nil)
 			}
 		},
 	}
 	call.startAttempt()
+}
+
+// isProposedOpen reports whether g still has term, and transaction is open at the end of its log.
+func isProposedOpen(g *group.Group, term uint64, transaction replica.Transaction) bool {
+	if g.IsClosed || g.GetTerm() != term || g.GetLeaderTerm() == 0 {
+		return false
+	}
+	open := g.FindProposedTransaction(transaction.ProducerID)
+	return open != nil && open.Serial == transaction.Serial
+}
+
+// applyOutcome writes the marker of a transaction that was open in term, unless it is ongoing or has one by now.
+func (s *Service) applyOutcome(g *group.Group, term uint64, transaction replica.Transaction, result outcome, done func(error)) {
+	switch {
+	case result == outcomeOngoing || !isProposedOpen(g, term, transaction):
+		done(nil)
+	case !s.prepareLeader(g):
+		done(nodeerr.ErrNotLeader)
+	default:
+		s.proposeMarker(g, replica.MarkerProposal{Transaction: transaction, IsCommit: result == outcomeCommit, CoordinatorEpoch: -1}, done)
+	}
+}
+
+// forceOutcome makes an open transaction time out if it is ongoing, and writes its marker.
+func (s *Service) forceOutcome(g *group.Group, transaction replica.Transaction, done func(error)) {
+	term, deadline := g.GetTerm(), s.Now()+resolveTimeout
+	shouldStop := func() bool { return !isProposedOpen(g, term, transaction) || s.Now() >= deadline }
+	s.fetchOutcome(transaction, true, shouldStop, func(result outcome, err error) {
+		if err != nil {
+			done(err)
+		} else {
+			s.applyOutcome(g, term, transaction, result, done)
+		}
+	})
+}
+
+// AwaitCommitMarker is for a reader that must see each acknowledged commit, which precedes its markers. It concerns the
+// transaction of producerID with the record at offset of a led group. If that had committed before the call, done gets
+// nil only once the group has committed its marker. Goroutines are as for InitProducer.
+func (s *Service) AwaitCommitMarker(id ids.Group, producerID, offset int64, timeout time.Duration, done func(error)) {
+	s.Loop.Post(func() {
+		g, deadline := s.Groups.FindGroup(id), s.Now()+timeout
+		if g == nil {
+			done(nodeerr.ErrNotLeader)
+			return
+		}
+		findOpen := func() *replica.OpenTransaction {
+			open := g.GetState().ListOpenTransactions()
+			if index, isFound := slices.BinarySearchFunc(open, producerID, compareProducerID); isFound &&
+				open[index].GetFirstOffset() >= 0 && open[index].GetFirstOffset() <= offset {
+				return &open[index]
+			}
+			return nil
+		}
+		shouldStop := func() bool { return findOpen() == nil || g.IsClosed || s.IsStopped() || s.Now() >= deadline }
+		var pollMarker func()
+		pollMarker = func() {
+			switch {
+			case findOpen() == nil:
+				done(nil)
+			case shouldStop():
+				done(nodeerr.ErrCoordinatorUnavailable)
+			default:
+				s.Loop.After(markerPollInterval, pollMarker)
+			}
+		}
+		if shouldStop() {
+			pollMarker()
+			return
+		}
+		s.fetchOutcome(findOpen().Transaction, false, shouldStop, func(result outcome, err error) {
+			if err == nil && result != outcomeCommit {
+				done(nil)
+			} else {
+				pollMarker()
+			}
+		})
+	})
 }
 
 // serveOutcome runs on the coordinator. A transaction that it no longer knows has had its markers, or is lost.
@@ -160,7 +184,7 @@ func (s *Service) AbortTransaction(id ids.Group, producer Producer, done func(er
 			case open.Epoch != producer.Epoch:
 				done(replica.ErrFencedEpoch)
 			default:
-				s.resolveTransaction(g, open.Transaction, true, done)
+				s.forceOutcome(g, open.Transaction, done)
 			}
 		})
 	})

@@ -25,11 +25,12 @@ const (
 // partition is one group of controller.TransactionsTopic during one term of this node. Its memory is ahead of the log:
 // a request changes it at once, and is answered when the change has committed.
 type partition struct {
-	service  *Service
-	group    *group.Group
-	term     uint64
-	isLoaded bool
-	isClosed bool
+	service      *Service
+	group        *group.Group
+	term         uint64
+	electionTime time.Duration
+	isLoaded     bool
+	isClosed     bool
 
 	entries    map[string]*entry
 	byUpdate   list.List // of *entry, least recently updated first
@@ -60,7 +61,7 @@ type entry struct {
 	// completionTime, unless 0, is when the last marker was written, which no write has recorded yet.
 	completionTime time.Duration
 	blocked        []*request // wait for the markers
-	// connectionTime is the latest EndRequest.ConnectionTime of the ID's requests.
+	// connectionTime is the latest EndRequest.ConnectionTime of the ID's requests in this term.
 	connectionTime time.Duration
 }
 
@@ -77,7 +78,7 @@ func (s *Service) ensurePartition(topic *controller.Topic, index int) *partition
 	if g == nil || g.IsClosed || g.GetLeaderTerm() == 0 || s.IsStopped() {
 		return nil
 	}
-	p := &partition{service: s, group: g, term: g.GetTerm(), entries: map[string]*entry{}}
+	p := &partition{service: s, group: g, term: g.GetTerm(), electionTime: s.Now() - g.GetLeaderAge(), entries: map[string]*entry{}}
 	p.writer.partition, p.lastSerial = p, p.term<<32
 	s.partitions[index] = p
 	p.readLog(g.GetState().LogStart)

@@ -205,8 +205,19 @@ type EndRequest struct {
 	BumpsEpoch bool
 	// ConnectionTime is the loop's time at which the request's connection was opened. Without BumpsEpoch, nothing in
 	// a request names its transaction. A client repeats a request only on a new connection, though. So one from an older
-	// connection than the ID's latest gets nodeerr.ErrOutdatedConnection, and cannot end the next transaction.
+	// connection than the ID's latest gets nodeerr.ErrOutdatedConnection, and cannot end the next transaction. So does one
+	// from a connection that may have been given up in an earlier term.
 	ConnectionTime time.Duration
+}
+
+// isConnectionOutdated reports whether end may have been repeated on a newer connection, and could now affect a later transaction.
+func (p *partition) isConnectionOutdated(e *entry, end EndRequest) bool {
+	if end.ConnectionTime < e.connectionTime {
+		return true
+	}
+	// The requests of earlier terms are unknown. A connection that has carried one in this term was not given up before it.
+	mayPredateRepetition := end.ConnectionTime < p.electionTime && end.ConnectionTime != e.connectionTime
+	return mayPredateRepetition && (e.isOngoing() && e.hasEndedInEpoch() || e.hasTimedOut(end.Producer))
 }
 
 // EndTransaction returns the producer for the next transaction, once the outcome has committed. Goroutines are as for
@@ -217,7 +228,7 @@ func (s *Service) EndTransaction(end EndRequest, done func(Producer, error)) {
 		id: end.ID, done: func(err error) { done(next, err) },
 		attempt: func(p *partition, e *entry) (bool, error) {
 			if !end.BumpsEpoch && (end.Producer == e.producer || e.hasTimedOut(end.Producer)) {
-				if end.ConnectionTime < e.connectionTime {
+				if p.isConnectionOutdated(e, end) {
 					return false, nodeerr.ErrOutdatedConnection
 				}
 				e.connectionTime = end.ConnectionTime

@@ -6,7 +6,7 @@
 //
 //   - A group opens a transaction only after the coordinator has durably listed it (join.go), so a marker always follows.
 //   - The next transaction opens nowhere before every marker of the previous one has committed (requests.go).
-//   - Leaders ask for the outcome of their open transactions (outcomes.go), which ends those that a recovery or a restore
+//   - Leaders ask for the outcome of their open transactions (outcome_checks.go), which ends those that a recovery or a restore
 //     has left without a coordinator.
 //
 // journal/transactions.md gives the reasons.
@@ -60,11 +60,14 @@ type Service struct {
 	*process.Context
 	Dependencies
 
-	partitions [partitionCount]*partition // nil unless this node leads it
-	// watched lists the led groups that may have an open transaction.
-	watched         []*group.Group
+	partitions      [partitionCount]*partition // nil unless this node leads it
+	checks          outcomeChecks
 	isCreatingTopic bool
 	sweepTime       time.Duration
+
+	markerQueues      []*markerQueue
+	directMarkerCount int // in flight
+	failedMarkerCount int // that wait for a retry
 }
 
 // Init must precede any other call.
@@ -75,11 +78,7 @@ func (s *Service) Init(context *process.Context, dependencies Dependencies) {
 // groupState is this package's state for one replica.
 type groupState struct {
 	joins map[int64]*join // by producer ID
-
-	isWatched     bool
-	checkedTerm   uint64
-	nextCheckTime time.Duration
-	openCallCount int // of the last check
+	check groupCheck
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)
@@ -100,6 +99,9 @@ func (s *Service) TickTransactions() {
 	}
 	s.sweepTime = s.Now()
 	s.checkWatchedGroups()
+	for _, queue := range s.markerQueues {
+		queue.scheduleSend()
+	}
 	if topic := s.findTopic(); topic != nil {
 		for index := range s.partitions {
 			if p := s.ensurePartition(topic, index); p != nil {
