@@ -78,9 +78,6 @@ type Dependencies struct {
 }
 
 func (d *Dependencies) setDefaults() {
-	if d.FS == nil {
-		d.FS = vfs.NewOS()
-	}
 	if d.Listen == nil {
 		d.Listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 	}

@@ -30,9 +30,15 @@ func lockDataDirectory(path string) (*os.File, error) {
 	return directory, nil
 }
 
-// lockDataDirectories locks all of config's, and returns the ID of each one's file system. With several, it makes their
-// paths absolute, because the node stores them.
-func lockDataDirectories(config *Config) (fileSystemIDs map[string]uint64, unlock func(), err error) {
+// lockedDirectories is the data directories of this process.
+type lockedDirectories struct {
+	files         vfs.FS // stays on their volumes
+	fileSystemIDs map[string]uint64
+	unlock        func()
+}
+
+// lockDataDirectories locks all of config's. With several, it makes their paths absolute, because the node stores them.
+func lockDataDirectories(config *Config) (_ *lockedDirectories, err error) {
 	var locks []*os.File
 	unlockAll := func() {
 		for _, lock := range locks {
@@ -42,11 +48,11 @@ func lockDataDirectories(config *Config) (fileSystemIDs map[string]uint64, unloc
 	if len(config.OtherDataDirectories) > 0 {
 		paths, err := resolveDataDirectories(config.listDataDirectories())
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		config.DataDirectory, config.OtherDataDirectories = paths[0], paths[1:]
 	}
-	fileSystemIDs = map[string]uint64{}
+	fileSystemIDs := map[string]uint64{}
 	for _, path := range config.listDataDirectories() {
 		lock, err := lockDataDirectory(path)
 		var status unix.Stat_t
@@ -55,11 +61,11 @@ func lockDataDirectories(config *Config) (fileSystemIDs map[string]uint64, unloc
 		}
 		if err != nil {
 			unlockAll()
-			return nil, nil, err
+			return nil, err
 		}
 		fileSystemIDs[path] = uint64(status.Dev) //nolint:unconvert // Dev is an int32 on macOS
 	}
-	return fileSystemIDs, unlockAll, nil
+	return &lockedDirectories{vfs.NewPinnedOS(locks), fileSystemIDs, unlockAll}, nil
 }
 
 // resolveDataDirectories returns the absolute paths. It leaves a missing directory to lockDataDirectory.

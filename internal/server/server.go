@@ -71,12 +71,12 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) error {
 	if err := s.loadTokenVerifier(); err != nil {
 		return err
 	}
-	fileSystemIDs, unlock, err := lockDataDirectories(&s.config)
+	locked, err := lockDataDirectories(&s.config)
 	if err != nil {
 		return err
 	}
-	defer unlock()
-	s.fileSystemIDs = fileSystemIDs
+	defer locked.unlock()
+	s.fileSystemIDs, s.dependencies.FS = locked.fileSystemIDs, cmp.Or(dependencies.FS, locked.files)
 	closeAuditLog, err := s.openAuditLog()
 	if err != nil {
 		return err
@@ -114,12 +114,14 @@ func (s *server) runNode(ctx context.Context) error {
 	if len(seeds) == 0 {
 		seeds = []string{config.AdvertisedPeerAddress}
 	}
+	wait := damageWait{logger: logger, isSoleNode: len(seeds) == 1 && seeds[0] == config.AdvertisedPeerAddress}
 	n, err := node.Open(node.Config{
 		ID: config.NodeID, Rack: config.Rack, DataDirectory: config.DataDirectory, Seeds: seeds, Cluster: config.Cluster,
 		OtherDataDirectories: config.OtherDataDirectories, AbandonedDirectories: config.AbandonedDirectories, FileSystemIDs: s.fileSystemIDs,
 		PeerAddress: config.AdvertisedPeerAddress, KafkaAddress: config.AdvertisedKafkaAddress, HTTPAddress: config.AdvertisedHTTPAddress,
 		MemoryLimitBytes: config.MemoryLimitBytes, Version: version.Get(), Experiments: s.dependencies.Experiments,
 		HasAuthentication: s.certificates != nil, ExternalKafkaAddress: config.AdvertisedExternalKafkaAddress,
+		WaitBeforeReread: func(cause error) (bool, error) { return wait.waitBeforeReread(ctx, cause) },
 	}, node.Environment{
 		Loop: eventLoop, FS: s.dependencies.FS, Network: network, Logger: logger,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -127,6 +129,9 @@ func (s *server) runNode(ctx context.Context) error {
 	if err != nil {
 		network.Close()
 		eventLoop.Close()
+		if errors.Is(err, errStoppedBeforeReread) {
+			return nil
+		}
 		return err
 	}
 	network.WatchForeignNodes(n.NoteForeignNode)

@@ -13,25 +13,32 @@ import (
 	"pacelog/internal/version"
 )
 
-// loadIdentity returns the stored identity. If there is none that can be trusted, ResetCause says why.
-func (d *Directory) loadIdentity() (Identity, error) {
-	stored, err := d.ReadIdentity(d.Config.DataDirectory)
-	if !IsMissingOrDamaged(err) && (!vfs.IsMediaError(err) || !d.hasBadIdentityPage()) {
-		return stored, err
+// loadIdentity returns the stored identity. If there is none that can be trusted, ResetCause says why, and damage is the
+// error of the read, unless the directory is new.
+func (d *Directory) loadIdentity() (stored Identity, damage, err error) {
+	stored, damage = d.ReadIdentity(d.Config.DataDirectory)
+	if !IsMissingOrDamaged(damage) && (!vfs.IsMediaError(damage) || !d.hasBadIdentityPage()) {
+		return stored, nil, damage
 	}
 	directories, err := d.ListIncarnationDirectories()
+	if len(directories) == 0 {
+		damage = nil
+	}
 	stored = Identity{Node: d.Config.ID}
 	for _, directory := range directories {
 		copied, err := d.ReadIdentity(directory)
 		if errors.Is(err, vfs.ErrNewerFormat) {
-			return copied, err
+			return copied, nil, err
+		}
+		if err != nil && !IsMissingOrDamaged(err) {
+			damage = errors.Join(damage, err)
 		}
 		if err == nil && copied.Cluster != 0 && (stored.Cluster == 0 || stored.isSupersededBy(&copied)) {
 			stored = copied
 			stored.ResetCause = "the identity file is missing or damaged"
 		}
 	}
-	return stored, err
+	return stored, damage, err
 }
 
 // hasBadIdentityPage compares the identity file with a copy of it.
@@ -57,31 +64,49 @@ func checkOwner(config *process.Config, directory string, stored Identity) error
 	return nil
 }
 
-// RecoverDataDirectory loads the identity and calls replayWAL. Without an identity, or after vfs.ErrDamaged from
-// replayWAL, it first creates a new incarnation, in whose directory it calls createMarker.
-func (d *Directory) RecoverDataDirectory(createMarker func(directory string) error, replayWAL func() error) error {
-	var err error
-	if d.identity, err = d.loadIdentity(); err != nil {
-		return fmt.Errorf("read data directory %s: %w", d.Config.DataDirectory, err)
+// openIncarnation loads the identity and calls replayWAL. If the node needs a new incarnation instead, damage is what the
+// reads have found, or nil for a new directory and a stored ResetCause.
+func (d *Directory) openIncarnation(replayWAL func() error) (isOpen bool, damage, err error) {
+	if d.identity, damage, err = d.loadIdentity(); err != nil {
+		return false, nil, fmt.Errorf("read data directory %s: %w", d.Config.DataDirectory, err)
 	}
 	if err := checkOwner(&d.Config, d.Config.DataDirectory, d.identity); err != nil {
-		return err
+		return false, nil, err
 	}
 	if d.identity.Cluster != 0 && d.identity.Format < version.OldestCluster {
 		if err := d.Network.CheckPeerVersions(d.Config.Seeds); err != nil {
-			return fmt.Errorf("data directory %s keeps cluster version %d, so its previous release can run it again: %w",
+			return false, nil, fmt.Errorf("data directory %s keeps cluster version %d, so its previous release can run it again: %w",
 				d.Config.DataDirectory, d.identity.Format, err)
 		}
 	}
 	if d.identity.Incarnation != 0 && d.identity.ResetCause == "" {
 		// The previous process may have replaced the identity file, and ended before it synced the directory.
 		if err := d.FS.SyncDirectory(d.Config.DataDirectory); err != nil {
-			return fmt.Errorf("sync data directory %s: %w", d.Config.DataDirectory, err)
+			return false, nil, fmt.Errorf("sync data directory %s: %w", d.Config.DataDirectory, err)
 		}
 		if err = replayWAL(); !errors.Is(err, vfs.ErrDamaged) {
+			return err == nil, nil, err
+		}
+		d.identity.ResetCause, damage = err.Error(), err
+	}
+	return false, damage, nil
+}
+
+// RecoverDataDirectory loads the identity and calls replayWAL. Without an identity, or after vfs.ErrDamaged from
+// replayWAL, it first creates a new incarnation, in whose directory it calls createMarker. Damage must be found by each of
+// several attempts; see Config.WaitBeforeReread.
+func (d *Directory) RecoverDataDirectory(createMarker func(directory string) error, replayWAL func() error) error {
+	for attemptCount, shouldRead := 1, true; shouldRead; attemptCount++ {
+		isOpen, damage, err := d.openIncarnation(replayWAL)
+		if isOpen || err != nil {
 			return err
 		}
-		d.identity.ResetCause = err.Error()
+		shouldRead = damage != nil && attemptCount < 2
+		if damage != nil && d.Config.WaitBeforeReread != nil {
+			if shouldRead, err = d.Config.WaitBeforeReread(damage); err != nil {
+				return err
+			}
+		}
 	}
 	if d.identity.ResetCause != "" {
 		d.Logger.Warn("quarantining this node's data; its replicas will be rebuilt from their groups",

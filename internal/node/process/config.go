@@ -34,6 +34,9 @@ type Config struct {
 	ExternalKafkaAddress string
 	// HasAuthentication means that the front ends require logins.
 	HasAuthentication bool
+	// WaitBeforeReread is called each time that a start finds a cause to quarantine the data. It blocks, and reports whether
+	// to read the data again. An error ends the start. If it is nil, the data is read a second time at once.
+	WaitBeforeReread func(cause error) (shouldReread bool, err error)
 	// Cluster, unless 0, is the only cluster that the node joins. It then never bootstraps one.
 	Cluster ids.Cluster
 	// MaxClusterVersion, unless 0, makes the node act as an older build, for tests of upgrades. Below

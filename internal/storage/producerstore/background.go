@@ -104,17 +104,13 @@ func (s *Store) submitExclusiveJob(class iosched.Class, estimatedBytes int, work
 	})
 }
 
-// handleError drops the run that err reports as damaged, and returns the delay before the next attempt.
+// handleError suspends the run that err reports as damaged, and returns the delay before the next attempt.
 func (s *Store) handleError(err error) time.Duration {
 	var damage *damageError
 	if errors.As(err, &damage) {
 		// A run that is no longer listed was replaced during the read.
 		if index := slices.IndexFunc(s.runs, func(held *run) bool { return held.runID == damage.run }); index >= 0 {
-			s.discardRun(s.runs[index])
-			s.runs = slices.Delete(s.runs, index, index+1)
-			s.refreshGaps()
-			s.host.HandleDamage(s.directory.getPath(damage.run), err)
-			s.host.HandleChange()
+			s.suspendListedRun(index, damage.blockIndex, err)
 		}
 	} else if err != nil {
 		s.host.HandleError(err)
@@ -211,14 +207,13 @@ func (s *Store) loadRuns() {
 		}
 		s.isLoaded, s.obsoleteNames = true, temporaryNames
 		for _, unreadable := range readErrors {
-			s.suspendRun(unreadable)
+			s.suspendRun(suspendedRun{runID: unreadable.run}, unreadable)
 		}
 		for _, loaded := range headers {
 			s.addRun(&run{header: loaded})
 		}
 		for _, damage := range damages {
-			s.obsoleteNames = append(s.obsoleteNames, damage.run.formatName())
-			s.host.HandleDamage(s.directory.getPath(damage.run), damage)
+			s.suspendRun(suspendedRun{runID: damage.run}, damage)
 		}
 		s.refreshGaps()
 		s.host.HandleChange()

@@ -106,7 +106,7 @@ func (id runID) decodeRecords(blocks []byte, index int64) (records []Record, err
 	return records, nil
 }
 
-// damageError identifies the run that must be dropped.
+// damageError identifies the run that must be suspended.
 type damageError struct {
 	run        runID
 	blockIndex int64
@@ -177,7 +177,7 @@ func (d *directory) readBlocks(id runID, index, count int64) ([]byte, error) {
 	case byteCount == len(blocks):
 		err = nil
 	case errors.Is(err, io.EOF):
-		err = &damageError{id, index, "is beyond the end of the file"}
+		err = &damageError{id, index + int64(byteCount/blockBytes), "is beyond the end of the file"}
 	case vfs.IsMediaError(err) && vfs.IsBadSector(func() error {
 		_, retryErr := file.ReadAt(blocks, index*blockBytes)
 		return retryErr
@@ -197,19 +197,31 @@ func (d *directory) readOtherPage(id runID) error {
 }
 
 func (d *directory) readHeader(id runID) (header, error) {
-	block, err := d.readBlocks(id, 0, 1)
-	if err != nil {
-		return header{}, err
-	}
-	return id.decodeHeader(block)
+	return vfs.ConfirmDamage(func() (header, error) {
+		block, err := d.readBlocks(id, 0, 1)
+		if err != nil {
+			return header{}, err
+		}
+		return id.decodeHeader(block)
+	})
 }
 
 func (d *directory) readRecords(id runID, index, count int64) ([]Record, error) {
-	blocks, err := d.readBlocks(id, index, count)
+	blocks, err := d.readVerifiedBlocks(id, index, count)
 	if err != nil {
 		return nil, err
 	}
 	return id.decodeRecords(blocks, index)
+}
+
+func (d *directory) readVerifiedBlocks(id runID, index, count int64) ([]byte, error) {
+	return vfs.ConfirmDamage(func() ([]byte, error) {
+		blocks, err := d.readBlocks(id, index, count)
+		for i := int64(0); i < count && err == nil; i++ {
+			_, err = id.decodeBlock(blocks[i*blockBytes:], index+i)
+		}
+		return blocks, err
+	})
 }
 
 // findRecord returns nil if the run lacks the key of target. It needs no index: a hash predicts its block.

@@ -254,10 +254,7 @@ func (d *directory) readChunk(position chunkPosition) ([]byte, error) {
 		return nil, fmt.Errorf("%w: request for block %d of %d", wire.ErrMalformed, index, h.blockCount)
 	}
 	count := min(stepBlockCount, h.blockCount-index)
-	blocks, err := d.readBlocks(id, index, count)
-	for i := int64(0); i < count && err == nil; i++ {
-		_, err = id.decodeBlock(blocks[i*blockBytes:], index+i)
-	}
+	blocks, err := d.readVerifiedBlocks(id, index, count)
 	if err != nil {
 		return nil, err
 	}

@@ -8,8 +8,8 @@ import (
 	"pacelog/internal/storage/iosched"
 )
 
-// A run whose reads keep failing becomes a gap, but the error may pass or hit every replica. It is therefore only
-// suspended: its file stays until the gaps are filled, and is listed again while no source fills them.
+// A run that is missing, fails verification or keeps failing its reads becomes a gap, but the cause may pass or hit every
+// replica. It is therefore only suspended: its file stays until the gaps are filled, and is listed again while no source fills them.
 
 const (
 	// maxReadFailureCount failures, at least retryDelay apart and without a successful verification, suspend a run.
@@ -32,9 +32,14 @@ type readFailures struct {
 	lastTime time.Duration
 }
 
+type suspendedRun struct {
+	runID
+	failedBlockIndex int64 // must verify, like the header, before the run is listed again
+}
+
 type unreadableState struct {
 	failuresByRun      map[runID]readFailures
-	suspendedRuns      []runID
+	suspendedRuns      []suspendedRun
 	suspendedRetryTime time.Duration
 }
 
@@ -57,18 +62,23 @@ func (s *Store) noteReadFailure(err error) {
 		return
 	}
 	if s.runs[index].verifyTime = 0; s.canSuspend(unreadable.run) {
-		s.budget.releaseFilter(s.runs[index].filter)
-		s.runs = slices.Delete(s.runs, index, index+1)
-		s.suspendRun(unreadable)
-		s.refreshGaps()
-		s.host.HandleChange()
+		s.suspendListedRun(index, 0, unreadable)
 	}
 }
 
-func (s *Store) suspendRun(unreadable *unreadableError) {
-	delete(s.failuresByRun, unreadable.run)
-	s.suspendedRuns, s.suspendedRetryTime = append(s.suspendedRuns, unreadable.run), s.host.Now()+suspendedRetryInterval
-	s.host.HandleDamage(s.directory.getPath(unreadable.run), unreadable)
+func (s *Store) suspendListedRun(index int, failedBlockIndex int64, cause error) {
+	failed := s.runs[index]
+	s.budget.releaseFilter(failed.filter)
+	s.runs = slices.Delete(s.runs, index, index+1)
+	s.refreshGaps()
+	s.suspendRun(suspendedRun{failed.runID, failedBlockIndex}, cause)
+	s.host.HandleChange()
+}
+
+func (s *Store) suspendRun(failed suspendedRun, cause error) {
+	delete(s.failuresByRun, failed.runID)
+	s.suspendedRuns, s.suspendedRetryTime = append(s.suspendedRuns, failed), s.host.Now()+suspendedRetryInterval
+	s.host.HandleDamage(s.directory.getPath(failed.runID), cause)
 }
 
 func (s *Store) tickSuspendedRuns() {
@@ -76,6 +86,10 @@ func (s *Store) tickSuspendedRuns() {
 		return
 	}
 	id := s.suspendedRuns[0]
+	if slices.ContainsFunc(s.runs, func(held *run) bool { return held.runID == id.runID }) { // a restore has written it again
+		s.suspendedRuns = s.suspendedRuns[1:]
+		return
+	}
 	if s.IsComplete() {
 		s.suspendedRuns, s.obsoleteNames = s.suspendedRuns[1:], append(s.obsoleteNames, id.formatName())
 		return
@@ -85,7 +99,9 @@ func (s *Store) tickSuspendedRuns() {
 	}
 	var loaded header
 	s.submitExclusiveJob(iosched.Flush, blockBytes, func(d *directory) (err error) {
-		loaded, err = d.readHeader(id)
+		if loaded, err = d.readHeader(id.runID); err == nil && id.failedBlockIndex > 0 {
+			_, err = d.readRecords(id.runID, id.failedBlockIndex, 1)
+		}
 		return err
 	}, func(err error) {
 		s.suspendedRuns = s.suspendedRuns[1:]

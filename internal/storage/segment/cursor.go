@@ -57,18 +57,14 @@ func (s *Store) dropDamagedRange(file *segmentFile, damaged Range) bool {
 	return isDropped
 }
 
-// reportDamage turns damaged into a gap and returns the error for the caller.
+// reportDamage suspends damaged and returns the error for the caller.
 func (s *Store) reportDamage(file *segmentFile, damaged Range, cause error) error {
-	return s.dropAndReport(file, damaged, cause, func() {})
+	return s.suspendAndReport(file, damaged, cause, true)
 }
 
-// dropAndReport calls prepareDrop under the mutex.
-func (s *Store) dropAndReport(file *segmentFile, damaged Range, cause error, prepareDrop func()) error {
+func (s *Store) suspendAndReport(file *segmentFile, damaged Range, cause error, isDamaged bool) error {
 	var isDropped bool
-	s.update(func() {
-		prepareDrop()
-		isDropped = s.dropDamagedRange(file, damaged)
-	})
+	s.update(func() { isDropped = s.suspendLocked(file, damaged, isDamaged) })
 	if !isDropped {
 		return errMoved
 	}
@@ -78,7 +74,7 @@ func (s *Store) dropAndReport(file *segmentFile, damaged Range, cause error, pre
 	return fmt.Errorf("dropped offsets %s of %s: %w", damaged.format(), s.getPath(file.id, segmentSuffix), cause)
 }
 
-// useView runs operation on the file of v. A file that is missing or has no valid header is dropped whole.
+// useView runs operation on the file of v. A file that is missing or has no valid header is suspended whole.
 func (s *Store) useView(v *view, usage *vfs.Usage, operation func(dataFile) error) error {
 	err := s.useSegment(v.file.id, usage, operation)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrDamaged) {
@@ -122,31 +118,46 @@ func (s *Store) loadIndex(v *view, usage *vfs.Usage) error {
 }
 
 // readStoredSpans returns the verified blocks of the spans [first, end) that overlap v, untrimmed.
-func (s *Store) readStoredSpans(v *view, first, end int, usage *vfs.Usage) ([]Block, error) {
-	scanner := blockScanner{position: v.layout.getSpanPosition(first)}
-	if err := s.useView(v, usage, func(file dataFile) (err error) {
-		scanner.remaining, err = file.read(scanner.position, v.layout.getSpanPosition(end))
+func (s *Store) readStoredSpans(v *view, first, end int, usage *vfs.Usage) (blocks []Block, err error) {
+	damaged := v.layout.Range
+	err = s.useSegment(v.file.id, usage, func(file dataFile) (err error) {
+		blocks, err = vfs.ConfirmDamage(func() (scanned []Block, err error) {
+			scanned, damaged, err = file.scanSpans(v.layout, first, end, v.Range)
+			return scanned, err
+		})
 		return err
-	}); err != nil {
+	})
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrDamaged) {
+		return nil, s.reportDamage(v.file, damaged, err)
+	}
+	if err != nil {
 		s.noteFailedRead(Range{v.layout.getSpanRange(first).Start, v.layout.spans[end-1].end}, err)
 		return nil, err
 	}
+	return blocks, nil
+}
+
+// scanSpans reads the blocks of the spans [first, end) that overlap served. With vfs.ErrDamaged it returns the damaged range.
+func (f dataFile) scanSpans(stored *layout, first, end int, served Range) (blocks []Block, damaged Range, err error) {
+	scanner := blockScanner{position: stored.getSpanPosition(first)}
+	if scanner.remaining, err = f.read(scanner.position, stored.getSpanPosition(end)); err != nil {
+		return nil, stored.Range, err
+	}
 	readEnd := scanner.position + int64(len(scanner.remaining))
-	var blocks []Block
 	for index := first; index < end; index++ {
-		spanRange := v.layout.getSpanRange(index)
-		scanned, err := scanner.scanRange(spanRange, v.End)
+		spanRange := stored.getSpanRange(index)
+		scanned, err := scanner.scanRange(spanRange, served.End)
 		if err != nil {
-			if readEnd < v.layout.spans[index].endPosition {
-				spanRange.End = v.layout.End // the file is truncated
+			if readEnd < stored.spans[index].endPosition {
+				spanRange.End = stored.End // the file is truncated
 			}
-			return nil, s.reportDamage(v.file, getUnreadRange(spanRange, scanned), err)
+			return nil, getUnreadRange(spanRange, scanned), err
 		}
 		for _, block := range scanned {
-			if block.End > v.Start {
+			if block.End > served.Start {
 				blocks = append(blocks, block)
 			}
 		}
 	}
-	return blocks, nil
+	return blocks, Range{}, nil
 }

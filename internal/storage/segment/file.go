@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -67,15 +68,19 @@ func (f dataFile) writeHeader(h header, firstSlot, count int) error {
 	return f.write(buffer.bytes[:count*vfs.Alignment], int64(firstSlot)*vfs.Alignment)
 }
 
-// readHeaders returns each slot's header, or nil for a damaged slot.
-func (f dataFile) readHeaders() (headers [slotCount]*header, err error) {
-	data, err := f.read(0, dataPosition)
-	if err != nil {
-		return headers, err
-	}
-	for slot := range min(slotCount, len(data)/vfs.Alignment) {
-		if headers[slot], err = decodeHeader(data[slot*vfs.Alignment:][:vfs.Alignment]); errors.Is(err, vfs.ErrNewerFormat) {
+// readHeaders returns each slot's header, or nil for a slot that is invalid in each of maxReadCount reads.
+func (f dataFile) readHeaders(maxReadCount int) (headers [slotCount]*header, err error) {
+	for readCount := 0; readCount < maxReadCount && slices.Contains(headers[:], nil); readCount++ {
+		data, err := f.read(0, dataPosition)
+		if err != nil {
 			return headers, err
+		}
+		for slot := range min(slotCount, len(data)/vfs.Alignment) {
+			decoded, err := decodeHeader(data[slot*vfs.Alignment:][:vfs.Alignment])
+			if errors.Is(err, vfs.ErrNewerFormat) {
+				return headers, err
+			}
+			headers[slot] = cmp.Or(decoded, headers[slot])
 		}
 	}
 	return headers, nil
@@ -102,7 +107,7 @@ func (f dataFile) loadHeader() (*header, error) {
 }
 
 func (f dataFile) findNewestHeader() (newest *header, slot int, err error) {
-	headers, err := f.readHeaders()
+	headers, err := f.readHeaders(2)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -113,13 +118,22 @@ func (f dataFile) findNewestHeader() (newest *header, slot int, err error) {
 		return nil, 0, fmt.Errorf("%w: both header slots are invalid", vfs.ErrDamaged)
 	}
 	if other := headers[1-slot]; other != nil {
-		newest.replacedEnd = max(newest.replacedEnd, other.replacedEnd)
+		newest.replacedEnd, newest.isCompared = max(newest.replacedEnd, other.replacedEnd), true
 	}
 	return newest, slot, nil
 }
 
-// findInvalidPending returns the sorted ranges that h announces and that fail verification.
+// findInvalidPending returns the sorted ranges that h announces and that fail verification in two reads.
 func (f dataFile) findInvalidPending(h *header) ([]Range, error) {
+	first, err := f.scanPending(h)
+	if err != nil || len(first) == 0 {
+		return nil, err
+	}
+	second, err := f.scanPending(h)
+	return SubtractRanges(first, SubtractRanges(first, second)), err
+}
+
+func (f dataFile) scanPending(h *header) ([]Range, error) {
 	data, err := f.read(h.pendingPosition, h.endPosition)
 	if err != nil {
 		return nil, err

@@ -30,6 +30,8 @@ type header struct {
 	pendingPosition, pendingOffset int64
 	// Other files have replaced the blocks below replacedEnd. It follows the spans, where earlier releases have zeros.
 	replacedEnd int64
+	// isCompared is not stored. It reports that the other slot was valid too, and is not newer.
+	isCompared bool
 }
 
 func (h *header) listFields(version byte) []*int64 {

@@ -33,6 +33,9 @@ type manifestEntry struct {
 	summary summary
 }
 
+// finalAndDamaged is the isFinal of a suspended range that has failed verification. Open reads its header and verifies it again.
+const finalAndDamaged = 2
+
 func (e *manifestEntry) listFields(version byte) []*int64 {
 	return append(e.summary.listFields(version), &e.served.Start, &e.served.End, &e.cleanPoint, &e.purgedPoint, &e.id, &e.isFinal)
 }
@@ -114,15 +117,27 @@ func (s *Store) saveManifest(mark func(extent) marks, usage *vfs.Usage) error {
 	var finalFiles []*segmentFile
 	s.mutex.Lock()
 	saved := manifest{nextID: s.nextID}
-	for _, current := range slices.Concat(s.extents, s.suspended) {
+	addEntry := func(current extent, isFinal int64) {
 		durable := current.file.durable
 		entry := manifestEntry{served: current.intersect(durable.Range), marks: mark(current), id: current.file.id, summary: durable.summary}
 		if current.file.isFinal() {
-			entry.isFinal = 1
 			finalFiles = append(finalFiles, current.file)
+			if !current.file.hasUnreadSlot || isFinal == finalAndDamaged {
+				entry.isFinal = isFinal
+			}
 		}
 		if !entry.served.isEmpty() {
 			saved.entries = append(saved.entries, entry)
+		}
+	}
+	for _, current := range s.extents {
+		addEntry(current, 1)
+	}
+	for _, current := range s.suspended {
+		if current.isDamaged {
+			addEntry(current.extent, finalAndDamaged)
+		} else {
+			addEntry(current.extent, 1)
 		}
 	}
 	wasStale := s.isManifestStale

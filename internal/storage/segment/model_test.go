@@ -308,6 +308,7 @@ func (m *storeModel) repairAndCheck() {
 	require.NoError(m.t, err)
 	require.True(m.t, bytes.Equal(m.log.GetBytes(bounds), data))
 
+	m.store.ReleaseSkippedFiles()
 	for isDone := false; !isDone; {
 		isDone, _, err = m.store.DeleteStep(m.log.End)
 		require.NoError(m.t, err)

@@ -37,6 +37,10 @@ type storeLoader struct {
 	files              map[int64]*segmentFile
 	needsDirectorySync bool
 	emptyIDs           []int64 // of the files that were never synced, which a crash leaves in most stores
+	// doubtfulIDs are the files that may hold more than their reads have shown. They are kept even if nothing is served from them.
+	doubtfulIDs []int64
+	// damagedExtents have failed verification in an earlier process.
+	damagedExtents []extent
 }
 
 func (l *storeLoader) load() error {
@@ -72,6 +76,7 @@ func (l *storeLoader) load() error {
 		}
 	}
 	l.dropMissingFiles(ids)
+	l.suspendDamagedExtents()
 	l.isParentSynced = len(l.extents) > 0 // Sync announces blocks only after it has synced the parent
 	if err = l.removeUnusedFiles(names); err != nil {
 		return err
@@ -122,6 +127,9 @@ func (l *storeLoader) loadManifest() error {
 			l.files[entry.id] = file
 		}
 		l.extents = append(l.extents, extent{entry.served, entry.marks, file})
+		if entry.isFinal == finalAndDamaged {
+			file.isInManifest, l.damagedExtents = false, append(l.damagedExtents, extent{Range: entry.served, file: file})
+		}
 	}
 	return err
 }
@@ -151,14 +159,17 @@ func (l *storeLoader) loadSegment(id int64) error {
 	})
 	file := l.files[id]
 	isSkipped := l.options.SkipsUnreadableFiles && vfs.IsMediaError(err) && l.hasBadSector(id)
-	if isSkipped {
-		l.skippedIDs = append(l.skippedIDs, id)
+	isUnsynced := err == nil && loaded.isEmpty() && file == nil && id >= l.marker.syncedEndID
+	if !isUnsynced && (err != nil || !loaded.isCompared || len(invalid) > 0) {
+		l.doubtfulIDs = append(l.doubtfulIDs, id)
 	}
 	if isSkipped || isOverwritten && file == nil {
 		l.lastDamage = Damage{Path: l.getPath(id, segmentSuffix)}
 		l.damageCount++
+	} else if errors.Is(err, vfs.ErrDamaged) && file == nil {
+		l.unsyncedIDs = append(l.unsyncedIDs, id) // or the marker would pass it, and the next Open report damage
 	}
-	if err == nil && loaded.isEmpty() && file == nil {
+	if isUnsynced {
 		l.emptyIDs = append(l.emptyIDs, id)
 	}
 	if isSkipped || errors.Is(err, vfs.ErrDamaged) || err == nil && loaded.isEmpty() {
@@ -179,16 +190,42 @@ func (l *storeLoader) loadSegment(id int64) error {
 		l.dropDamagedRange(file, Range{loaded.End, file.written.End})
 	}
 	added.Start = max(added.Start, loaded.replacedEnd)
-	file.written, file.durable = loaded.layout, loaded.layout
+	file.written, file.durable, file.hasUnreadSlot = loaded.layout, loaded.layout, !loaded.isCompared
 	l.needsDirectorySync = l.needsDirectorySync || loaded.cleanPoint > 0 // the rename of a compaction output
 	for _, intact := range added.Subtract(invalid) {
 		l.overlayExtent(extent{intact, loaded.marks, file})
+	}
+	for _, failed := range invalid {
+		// Only a power loss during the sync, or the wrong bytes of a read, explain it.
+		for _, part := range failed.intersect(added).Subtract(l.listSuspended()) {
+			l.suspended = append(l.suspended, suspendedExtent{extent{Range: part, file: file}, true})
+		}
 	}
 	if l.hasExtent(file) {
 		l.markRecentlyUsed(file)
 		l.evictIndexes()
 	}
 	return nil
+}
+
+// listSuspended returns the suspended ranges in order.
+func (l *storeLoader) listSuspended() (ranges []Range) {
+	for _, current := range l.suspended {
+		ranges = insertSorted(ranges, current.Range)
+	}
+	return ranges
+}
+
+// suspendDamagedExtents reads one span of each, and leaves those served whose damage has passed.
+func (l *storeLoader) suspendDamagedExtents() {
+	for _, damaged := range l.damagedExtents {
+		file := damaged.file
+		if l.hasExtent(file) && l.verifyFirstSpan(file.id, &file.durable.summary, damaged.Range, &l.usage) != nil {
+			l.addSuspended(file, damaged.Range, true)
+			l.cutExtents(damaged.Range, func(other *segmentFile) bool { return other == file })
+		}
+	}
+	l.update(func() {}) // releases what other files hold
 }
 
 // hasBadSector repeats the reads of loadSegment. An error of the whole disk must not cause a rebuild.
@@ -220,8 +257,13 @@ func (l *storeLoader) removeUnusedFiles(names []string) error {
 	for index := range l.extents {
 		isUsed[l.extents[index].file.id] = true
 	}
-	for _, id := range l.skippedIDs {
-		isUsed[id] = true
+	for _, current := range l.suspended {
+		isUsed[current.file.id] = true
+	}
+	for _, id := range l.doubtfulIDs {
+		if !isUsed[id] {
+			isUsed[id], l.skippedIDs = true, append(l.skippedIDs, id)
+		}
 	}
 	var unusedNames []string
 	hasReplacedFile := false

@@ -120,11 +120,14 @@ func (s *Store) resolveBlock(block *Block, usage *vfs.Usage) error {
 	}
 	scratch := acquireBuffer(block.RawBytes)
 	defer scratch.release()
-	referenced, err := s.readExtents(content.logID, content.extents, scratch.bytes[:0], usage)
-	if err == nil && !content.resolveWith(block, referenced) {
-		err = fmt.Errorf("%w: the batches of block %s in %s fail their checksum",
-			vfs.ErrDamaged, block.format(), s.options.GetWALDirectory(content.logID))
-	}
+	_, err = vfs.ConfirmDamage(func() ([]byte, error) {
+		referenced, err := s.readExtents(content.logID, content.extents, scratch.bytes[:0], usage)
+		if err == nil && !content.resolveWith(block, referenced) {
+			err = fmt.Errorf("%w: the batches of block %s in %s fail their checksum",
+				vfs.ErrDamaged, block.format(), s.options.GetWALDirectory(content.logID))
+		}
+		return referenced, err
+	})
 	return err
 }
 

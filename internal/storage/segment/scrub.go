@@ -123,7 +123,7 @@ func (s *Store) countHeaderFailure(v *view, position *scrubPosition, err error) 
 // repairHeader rewrites each invalid header slot. It takes syncMutex only once a slot looks invalid,
 // which can also be a read that raced with a sync.
 func (s *Store) repairHeader(v *view, file dataFile) error {
-	headers, err := file.readHeaders()
+	headers, err := file.readHeaders(1)
 	if vfs.IsMediaError(err) && !s.hasRepairSource.Load() {
 		if _, slotErr := file.loadMatchingSlot(&v.layout.summary); slotErr == nil {
 			return nil // the other slot serves all reads, and a gap would have no source
@@ -146,7 +146,7 @@ func (s *Store) repairHeader(v *view, file dataFile) error {
 		}
 		repaired.layout = v.layout
 	}
-	if headers, err = file.readHeaders(); err != nil {
+	if headers, err = file.readHeaders(1); err != nil {
 		return err
 	}
 	for slot, stored := range headers {

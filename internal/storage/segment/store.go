@@ -49,6 +49,8 @@ type segmentFile struct {
 	hasHungRead bool
 	// hasUnwritableHeader reports a media error while replacedEnd was written.
 	hasUnwritableHeader bool
+	// hasUnreadSlot reports that Open could use only one header slot. The other may be newer, so every Open reads both.
+	hasUnreadSlot bool
 	// withdrawnReferences is written.references before a sync failed.
 	withdrawnReferences WALFiles
 }
@@ -58,8 +60,8 @@ func (f *segmentFile) isDirty() bool { return f.written != f.durable }
 // isFinal reports that the file's content will not change.
 func (f *segmentFile) isFinal() bool { return f.isSealed && !f.isDirty() }
 
-// Store is the segment files of one group. Damage found by any method drops the damaged range from the
-// coverage, which makes it a gap, and returns vfs.ErrDamaged.
+// Store is the segment files of one group. Damage that two reads agree on suspends the damaged range,
+// which makes it a gap, and returns vfs.ErrDamaged.
 type Store struct {
 	fs        vfs.FS
 	directory string
@@ -83,14 +85,14 @@ type Store struct {
 	sweep      scrubPosition
 	failedRead atomic.Pointer[failedRead] // its position requires scrubMutex
 
-	mutex           sync.Mutex     // never held during I/O
-	extents         []extent       // sorted and disjoint
-	resident        []*segmentFile // the files whose index is in memory, least recently used first
-	obsoleteIDs     []int64        // files without an extent, to be deleted
-	suspended       []extent       // see unreadable.go
-	skippedIDs      []int64        // see Options.SkipsUnreadableFiles
-	unsyncedIDs     []int64        // ascending; files of Write that may exist and have never been synced
-	marker          marker         // changes under markerMutex too
+	mutex           sync.Mutex        // never held during I/O
+	extents         []extent          // sorted and disjoint
+	resident        []*segmentFile    // the files whose index is in memory, least recently used first
+	obsoleteIDs     []int64           // files without an extent, to be deleted
+	suspended       []suspendedExtent // see unreadable.go
+	skippedIDs      []int64           // files that Open could not use; see ReleaseSkippedFiles
+	unsyncedIDs     []int64           // ascending; files of Write that may exist and have never been synced
+	marker          marker            // changes under markerMutex too
 	nextID          int64
 	deletedEnd      int64 // DeleteStep has removed extents up to here
 	damageCount     int64

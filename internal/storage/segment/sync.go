@@ -105,13 +105,14 @@ func (s *storeSync) writePendingSlot(file *segmentFile, content header, usage *v
 }
 
 // finishRequests confirms the synced blocks in the other header slot. The confirmation needs no sync of its own: if it
-// is lost, Open verifies the announced blocks instead.
+// is lost, Open verifies the announced blocks instead. If its write fails, so does the request, because the blocks would
+// depend on one slot for good.
 func (s *storeSync) finishRequests(usage *vfs.Usage) (err error) {
 	isSynced := true // err omits the failure of a file that was deleted meanwhile
 	for _, request := range s.requests {
 		if request.err == nil {
 			request.file.pendingSlot = 1 - request.file.pendingSlot
-			_ = s.writePendingSlot(request.file, header{layout: request.written}, usage)
+			request.err = s.writePendingSlot(request.file, header{layout: request.written}, usage)
 		} else if request.isAnnounced {
 			// Withdraw the announcement, so that a later Open does not adopt what this sync failed to store.
 			_ = s.writePendingSlot(request.file, header{layout: request.durable}, usage)
@@ -143,12 +144,13 @@ func (s *Store) finishSync(request syncRequest) error {
 		return nil
 	case !s.hasExtent(file): // deleted meanwhile
 		return nil
-	case errors.Is(syncErr, fs.ErrNotExist):
-		s.dropDamagedRange(file, file.written.Range)
-		return fmt.Errorf("%w: %w", vfs.ErrDamaged, syncErr)
+	}
+	file.withdrawnReferences = file.written.references
+	if errors.Is(syncErr, fs.ErrNotExist) {
+		s.suspendLocked(file, file.written.Range, true)
+		syncErr = fmt.Errorf("%w: %w", vfs.ErrDamaged, syncErr)
 	}
 	s.dropRange(file, Range{file.durable.End, math.MaxInt64})
-	file.withdrawnReferences = file.written.references
 	file.written, file.isSealed = file.durable, true
 	return syncErr
 }

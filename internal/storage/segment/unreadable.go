@@ -8,18 +8,32 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-// A range whose reads keep failing becomes a gap, but the error may pass or hit every replica. Its extent is therefore
-// only suspended: the file and the manifest keep it until another file durably holds the range.
+// A range that is missing, fails verification or keeps failing its reads becomes a gap, but the cause may pass or hit every
+// replica. Its extent is therefore only suspended: the file and the manifest keep it until another file durably holds the range.
+
+type suspendedExtent struct {
+	extent
+	isDamaged bool // as opposed to unreadable
+}
 
 // suspendRange is reportDamage for an I/O error.
 func (s *Store) suspendRange(file *segmentFile, unreadable Range, cause error) error {
-	return s.dropAndReport(file, unreadable, cause, func() {
-		for _, current := range s.extents {
-			if part := current.intersect(unreadable).intersect(file.durable.Range); current.file == file && !part.isEmpty() {
-				s.suspended = append(s.suspended, extent{Range: part, file: file})
-			}
+	return s.suspendAndReport(file, unreadable, cause, false)
+}
+
+// suspendLocked reports whether the store still served any of failed. It requires the mutex.
+func (s *Store) suspendLocked(file *segmentFile, failed Range, isDamaged bool) bool {
+	s.addSuspended(file, failed, isDamaged)
+	return s.dropDamagedRange(file, failed)
+}
+
+// addSuspended precedes the removal of failed from the extents. It requires the mutex.
+func (s *Store) addSuspended(file *segmentFile, failed Range, isDamaged bool) {
+	for _, current := range s.extents {
+		if part := current.intersect(failed).intersect(file.durable.Range); current.file == file && !part.isEmpty() {
+			s.suspended = append(s.suspended, suspendedExtent{extent{Range: part, file: file}, isDamaged})
 		}
-	})
+	}
 }
 
 // SuspendFiles suspends each file that ReadStored may read for the same arguments. It does no I/O.
@@ -60,7 +74,7 @@ func (s *Store) readOtherPage(id int64, mayUseProbe bool) error {
 
 // isSuspended requires the mutex.
 func (s *Store) isSuspended(file *segmentFile) bool {
-	return slices.ContainsFunc(s.suspended, func(current extent) bool { return current.file == file })
+	return slices.ContainsFunc(s.suspended, func(current suspendedExtent) bool { return current.file == file })
 }
 
 // releaseSuspended forgets the suspended parts of the sorted ranges. It requires the mutex.
@@ -69,7 +83,7 @@ func (s *Store) releaseSuspended(ranges []Range) {
 	s.suspended = nil
 	for _, current := range previous {
 		for _, part := range current.Subtract(ranges) {
-			s.suspended = append(s.suspended, extent{Range: part, file: current.file})
+			s.suspended = append(s.suspended, suspendedExtent{extent{Range: part, file: current.file}, current.isDamaged})
 		}
 	}
 	for _, current := range previous {
@@ -77,7 +91,7 @@ func (s *Store) releaseSuspended(ranges []Range) {
 	}
 }
 
-// RetrySuspendedRange reads the start of one suspended extent, and serves it again if that succeeds.
+// RetrySuspendedRange verifies the start of one suspended extent, and serves it again if that succeeds.
 func (s *Store) RetrySuspendedRange() (usage vfs.Usage, err error) {
 	s.mutex.Lock()
 	if len(s.suspended) == 0 {
@@ -88,31 +102,45 @@ func (s *Store) RetrySuspendedRange() (usage vfs.Usage, err error) {
 	expected := retried.file.durable.summary
 	s.suspended = append(s.suspended[1:], retried)
 	s.mutex.Unlock()
-	if err = s.useSegment(retried.file.id, &usage, func(file dataFile) error {
-		loaded, readErr := file.loadMatchingSlot(&expected)
-		if readErr == nil {
-			index := loaded.findSpan(retried.Start)
-			_, readErr = file.read(loaded.getSpanPosition(index), loaded.spans[index].endPosition)
-		}
-		return readErr
-	}); err != nil {
+	if err = s.verifyFirstSpan(retried.file.id, &expected, retried.Range, &usage); err != nil {
 		s.setHungRead(retried.file, false)
 		return usage, err
 	}
 	s.update(func() {
 		if slices.Contains(s.suspended, retried) {
-			s.overlayExtent(retried)
+			s.overlayExtent(retried.extent)
 		}
 	})
 	return usage, nil
 }
 
-// ListSuspendedRanges returns the range of each suspended extent, unsorted.
+// verifyFirstSpan reads the header and the first span of served, where the cause of a suspension lies. It changes nothing.
+func (s *Store) verifyFirstSpan(id int64, expected *summary, served Range, usage *vfs.Usage) error {
+	var blocks []Block
+	err := s.useSegment(id, usage, func(file dataFile) error {
+		loaded, err := file.findReadableSlot(func(slot *header) bool {
+			return slot.Start == expected.Start && slot.End >= served.End && slot.compactionPoint == expected.compactionPoint
+		}, vfs.ErrDamaged)
+		if err == nil {
+			index := loaded.findSpan(served.Start)
+			blocks, _, err = file.scanSpans(loaded.layout, index, index+1, served)
+		}
+		return err
+	})
+	for index := 0; index < len(blocks) && err == nil; index++ {
+		err = s.resolveBlock(&blocks[index], usage)
+	}
+	return err
+}
+
+// ListSuspendedRanges returns the range of each extent that an I/O error has suspended, unsorted.
 func (s *Store) ListSuspendedRanges() (ranges []Range) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, current := range s.suspended {
-		ranges = append(ranges, current.Range)
+		if !current.isDamaged {
+			ranges = append(ranges, current.Range)
+		}
 	}
 	return ranges
 }
@@ -163,7 +191,7 @@ func (f dataFile) findReadableSlot(isUsable func(*header) bool, notFoundErr erro
 	return nil, notFoundErr
 }
 
-// ReleaseSkippedFiles lets DeleteStep remove the files that Options.SkipsUnreadableFiles has left out. The caller knows
+// ReleaseSkippedFiles lets DeleteStep remove the files that Open has left out. The caller knows
 // that the store is complete without them. It does no I/O.
 func (s *Store) ReleaseSkippedFiles() {
 	s.update(func() { s.obsoleteIDs, s.skippedIDs = append(s.obsoleteIDs, s.skippedIDs...), nil })

@@ -113,7 +113,7 @@ func (s *Store) writeToOneFile(blocks []Block, usage *vfs.Usage) (remaining []Bl
 		case file.isSealed: // meanwhile; the bytes just written lie beyond its end and are ignored
 			remaining, err = blocks, nil
 		case errors.Is(err, fs.ErrNotExist):
-			s.dropDamagedRange(file, current.Range)
+			s.suspendLocked(file, current.Range, true)
 			remaining, err = blocks, nil
 		case err != nil:
 			file.isSealed = true // so that the remains of a failed write never lie within the file's range

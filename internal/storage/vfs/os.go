@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -17,36 +18,66 @@ const (
 	directoryPermissions = 0o700
 )
 
-type osFS struct{}
+type osFS struct{ roots []pinnedRoot }
 
 // NewOS returns the operating system's file system.
-func NewOS() FS { return osFS{} }
+func NewOS() FS { return &osFS{} }
 
-func (osFS) Open(path string, mode Mode) (File, error) {
-	flags := unix.O_RDWR | unix.O_CLOEXEC
+// callAt runs a system call that takes path relative to a directory's descriptor.
+func (o *osFS) callAt(operation, path string, call func(directory int, name string) error) error {
+	if err := retryInterrupted(func() error { return call(o.resolvePath(path)) }); err != nil {
+		return &fs.PathError{Op: operation, Path: path, Err: err}
+	}
+	return nil
+}
+
+func (o *osFS) Open(path string, mode Mode) (File, error) {
+	flags := unix.O_RDWR
 	if mode&Create != 0 {
 		flags |= unix.O_CREAT
 	}
-	file, err := openUncached(path, flags, mode&SyncWrites != 0)
-	if err != nil {
-		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
-	}
-	return file, nil
+	return o.openUncached(path, flags, mode&SyncWrites != 0)
 }
 
-func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+// Rename refuses to replace a directory, as os.Rename does.
+func (o *osFS) Rename(oldPath, newPath string) error {
+	oldDirectory, oldName := o.resolvePath(oldPath)
+	newDirectory, newName := o.resolvePath(newPath)
+	err := retryInterrupted(func() error {
+		var status unix.Stat_t
+		if unix.Fstatat(newDirectory, newName, &status, unix.AT_SYMLINK_NOFOLLOW) == nil && status.Mode&unix.S_IFMT == unix.S_IFDIR {
+			return cmp.Or(unix.Fstatat(oldDirectory, oldName, &status, unix.AT_SYMLINK_NOFOLLOW), error(unix.EEXIST))
+		}
+		return unix.Renameat(oldDirectory, oldName, newDirectory, newName)
+	})
+	if err != nil {
+		return &os.LinkError{Op: "rename", Old: oldPath, New: newPath, Err: err}
+	}
+	return nil
+}
 
-func (osFS) Remove(path string) error { return os.Remove(path) }
+func (o *osFS) Remove(path string) error {
+	return o.callAt("remove", path, func(directory int, name string) error {
+		err := unix.Unlinkat(directory, name, 0)
+		if errors.Is(err, unix.EISDIR) || errors.Is(err, unix.EPERM) { // the latter on macOS
+			if directoryErr := unix.Unlinkat(directory, name, unix.AT_REMOVEDIR); !errors.Is(directoryErr, unix.ENOTDIR) {
+				return directoryErr
+			}
+		}
+		return err
+	})
+}
 
-func (osFS) MakeDirectory(path string) error {
-	if err := os.Mkdir(path, directoryPermissions); !errors.Is(err, fs.ErrExist) {
+func (o *osFS) MakeDirectory(path string) error {
+	err := o.callAt("mkdir", path, func(directory int, name string) error { return unix.Mkdirat(directory, name, directoryPermissions) })
+	if !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil
 }
 
-func (osFS) List(directory string) ([]string, error) {
-	file, err := os.OpenFile(directory, os.O_RDONLY|unix.O_DIRECTORY, 0)
+func (o *osFS) List(directory string) ([]string, error) {
+	file, err := o.openFile(directory, unix.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {
 		return nil, err
 	}
@@ -55,8 +86,8 @@ func (osFS) List(directory string) ([]string, error) {
 	return names, errors.Join(err, file.Close())
 }
 
-func (osFS) SyncDirectory(directory string) error {
-	file, err := os.Open(directory)
+func (o *osFS) SyncDirectory(directory string) error {
+	file, err := o.openFile(directory, unix.O_RDONLY)
 	if err != nil {
 		return err
 	}
@@ -65,7 +96,7 @@ func (osFS) SyncDirectory(directory string) error {
 
 // RunSyncs relies on the kernel: concurrent syncs wait for the same commit of the file system's journal, and the block
 // layer merges their flushes. Unlike syncfs, that waits for no other program's page cache.
-func (osFS) RunSyncs(syncs []func()) {
+func (*osFS) RunSyncs(syncs []func()) {
 	var running sync.WaitGroup
 	for _, run := range syncs {
 		running.Go(run)
@@ -73,10 +104,15 @@ func (osFS) RunSyncs(syncs []func()) {
 	running.Wait()
 }
 
-func (osFS) GetSpace(path string) (freeBytes, totalBytes int64, err error) {
+func (o *osFS) GetSpace(path string) (freeBytes, totalBytes int64, err error) {
 	var status unix.Statfs_t
-	if err := unix.Statfs(path, &status); err != nil {
-		return 0, 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
+	if err := o.callAt("statfs", path, func(directory int, name string) error {
+		if directory == unix.AT_FDCWD {
+			return unix.Statfs(name, &status)
+		}
+		return unix.Fstatfs(directory, &status)
+	}); err != nil {
+		return 0, 0, err
 	}
 	return int64(status.Bavail * getBlockBytes(&status)), int64(status.Blocks * getBlockBytes(&status)), nil
 }
@@ -84,10 +120,10 @@ func (osFS) GetSpace(path string) (freeBytes, totalBytes int64, err error) {
 // osFile holds the methods that all platforms share.
 type osFile struct{ *os.File }
 
-func openFile(path string, flags int) (osFile, error) {
+func (o *osFS) openFile(path string, flags int) (osFile, error) {
 	var descriptor int
-	err := retryInterrupted(func() (err error) {
-		descriptor, err = unix.Open(path, flags, filePermissions)
+	err := o.callAt("open", path, func(directory int, name string) (err error) {
+		descriptor, err = unix.Openat(directory, name, flags|unix.O_CLOEXEC, filePermissions)
 		return err
 	})
 	if err != nil {

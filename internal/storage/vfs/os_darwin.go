@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"errors"
-	"io/fs"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,8 +12,8 @@ type darwinFile struct {
 	syncWrites bool
 }
 
-func openUncached(path string, flags int, syncWrites bool) (File, error) {
-	file, err := openFile(path, flags)
+func (o *osFS) openUncached(path string, flags int, syncWrites bool) (File, error) {
+	file, err := o.openFile(path, flags)
 	if err != nil {
 		return nil, err
 	}
@@ -43,10 +42,10 @@ func (f darwinFile) Allocate(size int64) error {
 
 func getBlockBytes(status *unix.Statfs_t) uint64 { return uint64(status.Bsize) }
 
-func (osFS) GetFileID(path string) (FileID, error) {
+func (o *osFS) GetFileID(path string) (FileID, error) {
 	var status unix.Stat_t
-	if err := unix.Stat(path, &status); err != nil {
-		return FileID{}, &fs.PathError{Op: "stat", Path: path, Err: err}
+	if err := o.callAt("stat", path, func(directory int, name string) error { return unix.Fstatat(directory, name, &status, 0) }); err != nil {
+		return FileID{}, err
 	}
 	return FileID{Inode: status.Ino, BirthTime: uint64(status.Btim.Nano())}, nil
 }

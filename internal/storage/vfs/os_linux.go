@@ -3,22 +3,24 @@ package vfs
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 
 	"golang.org/x/sys/unix"
 )
 
 type linuxFile struct{ osFile }
 
-func openUncached(path string, flags int, syncWrites bool) (File, error) {
+func (o *osFS) openUncached(path string, flags int, syncWrites bool) (File, error) {
 	if syncWrites {
 		flags |= unix.O_DSYNC
 	}
-	file, err := openFile(path, flags|unix.O_DIRECT)
+	file, err := o.openFile(path, flags|unix.O_DIRECT)
 	if errors.Is(err, unix.EINVAL) {
 		return nil, fmt.Errorf("the file system does not support O_DIRECT; use a data directory on ext4 or XFS: %w", err)
 	}
-	return linuxFile{file}, err
+	if err != nil {
+		return nil, err
+	}
+	return linuxFile{file}, nil
 }
 
 func (f linuxFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
@@ -35,10 +37,12 @@ func (f linuxFile) Allocate(size int64) error {
 // getBlockBytes returns the unit of the block counts. Bsize is the preferred transfer size, which can be larger.
 func getBlockBytes(status *unix.Statfs_t) uint64 { return uint64(status.Frsize) }
 
-func (osFS) GetFileID(path string) (FileID, error) {
+func (o *osFS) GetFileID(path string) (FileID, error) {
 	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status); err != nil {
-		return FileID{}, &fs.PathError{Op: "statx", Path: path, Err: err}
+	if err := o.callAt("statx", path, func(directory int, name string) error {
+		return unix.Statx(directory, name, 0, unix.STATX_INO|unix.STATX_BTIME, &status)
+	}); err != nil {
+		return FileID{}, err
 	}
 	return FileID{Inode: status.Ino, BirthTime: uint64(status.Btime.Sec)*1e9 + uint64(status.Btime.Nsec)}, nil
 }

@@ -91,6 +91,10 @@ func ReadSmallFile(fs FS, path string) ([]byte, error) {
 
 // ReadVersionedFile is ReadSmallFile for a SmallFile.Version up to maxVersion.
 func ReadVersionedFile(fs FS, path string, maxVersion uint32) ([]byte, error) {
+	return ConfirmDamage(func() ([]byte, error) { return readAndDecode(fs, path, maxVersion) })
+}
+
+func readAndDecode(fs FS, path string, maxVersion uint32) ([]byte, error) {
 	file, err := fs.Open(path, Existing)
 	if err != nil {
 		return nil, err

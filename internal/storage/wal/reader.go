@@ -46,6 +46,8 @@ type reader struct {
 	// scanned has what findNewestPosition has read, if keepsScans. The replay ends in those files.
 	scanned    []scannedExtent
 	keepsScans bool
+	// badPageErr is the error of a page that reads as damage; see readAroundBadPages.
+	badPageErr error
 }
 
 // scannedExtent is the content of a file from offset on.
@@ -71,6 +73,7 @@ func (r *reader) readExtent(fileNumber int, offset, length int64) ([]byte, error
 	if file := r.ring.files[fileNumber]; file != nil {
 		var err error
 		if byteCount, err = file.ReadAt(extent, offset); vfs.IsMediaError(err) && r.readAroundBadPages(fileNumber, extent, offset) {
+			r.badPageErr = err
 			return extent, nil
 		} else if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err

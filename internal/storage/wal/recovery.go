@@ -100,8 +100,7 @@ func (l *Log) recoverState(replay func(sequence uint64, payload []byte) error) e
 	if fileDamage != nil && !errors.Is(fileDamage, vfs.ErrDamaged) {
 		return fileDamage
 	}
-	reader := &reader{ring: &l.ring, keepsScans: true}
-	last, next, err := reader.findTail()
+	reader, last, next, err := l.ring.findConfirmedTail()
 	if err == nil {
 		l.last, l.end = last.recordHeader, last.end
 		err = l.replayRecords(reader, replay)
@@ -113,7 +112,27 @@ func (l *Log) recoverState(replay func(sequence uint64, payload []byte) error) e
 		l.detachReleasedFiles()
 		err = l.ring.checkFiles(l.ring.retained)
 	}
+	if errors.Is(err, vfs.ErrDamaged) && reader.badPageErr != nil {
+		err = fmt.Errorf("%w: %w", err, reader.badPageErr)
+	}
 	return cmp.Or(fileDamage, err)
+}
+
+// findConfirmedTail is findTail, and a second read of what follows the last record. A wrong read that hides records looks
+// like the end of the log, and the next write would replace them. The first of them starts at that position.
+func (r *ring) findConfirmedTail() (tailReader *reader, last, next record, err error) {
+	const maxAttemptCount = 4
+	for range maxAttemptCount {
+		tailReader = &reader{ring: r, keepsScans: true}
+		if last, next, err = tailReader.findTail(); err != nil {
+			return tailReader, last, next, err
+		}
+		reread, err := (&reader{ring: r}).readRecord(last.end)
+		if err != nil || reread.state == next.state && reread.state != recordComplete {
+			return tailReader, last, next, err
+		}
+	}
+	return tailReader, last, next, fmt.Errorf("reads of the WAL at %s disagree in %d attempts", r.describePosition(last.end), maxAttemptCount)
 }
 
 func (r *reader) newDamageError(position int64) error {

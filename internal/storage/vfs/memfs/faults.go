@@ -43,6 +43,16 @@ func (m *FS) SetFaultHook(hook FaultHook) {
 	m.faultHook = hook
 }
 
+// ReadHook may change the bytes that a read of path at offset returns. The file keeps its content. It must not call the FS.
+type ReadHook func(path string, offset int64, data []byte)
+
+// SetReadHook installs hook, or removes the hook if it is nil.
+func (m *FS) SetReadHook(hook ReadHook) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.readHook = hook
+}
+
 // SetCapacity sets the disk size. It may be below the space in use; files then cannot grow.
 func (m *FS) SetCapacity(capacityBytes int64) {
 	m.mutex.Lock()

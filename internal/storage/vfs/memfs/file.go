@@ -143,6 +143,9 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 		}
 	}
 	f.fs.usage.ReadBytes += int64(byteCount)
+	if f.fs.readHook != nil && byteCount > 0 {
+		f.fs.readHook(f.path, offset, buffer[:byteCount])
+	}
 	if byteCount < len(buffer) {
 		return byteCount, io.EOF
 	}

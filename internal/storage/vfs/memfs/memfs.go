@@ -29,6 +29,7 @@ type FS struct {
 	usedBytes     int64
 	usage         vfs.Usage
 	faultHook     FaultHook
+	readHook      ReadHook
 	// bootCount invalidates the files that were opened before a restart.
 	bootCount                int
 	operationsUntilPowerLoss int

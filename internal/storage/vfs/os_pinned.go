@@ -1,0 +1,39 @@
+package vfs
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// NewPinnedOS is NewOS, but resolves each path in one of directories from that directory's descriptor. Operations then
+// reach the same volume whatever is mounted at the path later, so a detached volume neither makes its files look deleted
+// nor lets writes go to the bare mount point. directories must stay open.
+func NewPinnedOS(directories []*os.File) FS {
+	var pinned osFS
+	for _, directory := range directories {
+		pinned.roots = append(pinned.roots, pinnedRoot{filepath.Clean(directory.Name()), int(directory.Fd())})
+	}
+	return &pinned
+}
+
+type pinnedRoot struct {
+	path       string
+	descriptor int
+}
+
+// resolvePath returns the arguments that name path in a system call such as openat.
+func (o *osFS) resolvePath(path string) (directory int, name string) {
+	cleaned := filepath.Clean(path)
+	for _, root := range o.roots {
+		if cleaned == root.path {
+			return root.descriptor, "."
+		}
+		if relative, isInside := strings.CutPrefix(cleaned, strings.TrimSuffix(root.path, "/")+"/"); isInside {
+			return root.descriptor, relative
+		}
+	}
+	return unix.AT_FDCWD, path
+}
