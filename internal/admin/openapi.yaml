@@ -2823,7 +2823,7 @@ paths:
           description: Success
         default:
           $ref: '#/components/responses/Error'
-      summary: Remove the records of all deleted topics of this name and abandon its restore, or remove only those of topic_id
+      summary: Abandon the unfinished restore of this name, or else remove the records of all deleted topics of this name, or only those of topic_id
   /v1/admin/topics/{topic}/undelete:
     post:
       parameters:

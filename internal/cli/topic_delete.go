@@ -2,6 +2,7 @@ package cli
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -71,11 +72,18 @@ func newTopicPurgeCommand() *cobra.Command {
 		Short:   "Remove the records of a deleted topic now, or abandon its restore",
 		Example: "  pacelog topic purge events",
 	}, func(s *session, arguments []string) error {
-		if err := s.confirm("This removes the records of the deleted topic %s for good. A live topic of that name is not changed.", arguments[0]); err != nil {
+		if err := s.confirm("This abandons the unfinished restore of topic %s or, without one, removes the records of the deleted topic for good. "+
+			"A live topic of that name is not changed.", arguments[0]); err != nil {
 			return err
 		}
 		if err := s.client.PurgeTopic(s.ctx, arguments[0], id); err != nil {
 			return err
+		}
+		// The response does not say which of the two it did.
+		list, err := s.client.ListDeletedTopics(s.ctx)
+		if err == nil && id == "" && !list.IsUnconfirmed && slices.ContainsFunc(list.Topics, func(topic api.DeletedTopic) bool { return topic.Name == arguments[0] }) {
+			return s.printMessage(map[string]string{"name": arguments[0]}, "Abandoned the restore of topic %s. The deleted topic of that name is kept; "+
+				"repeat the command to purge it.", arguments[0])
 		}
 		return s.printMessage(map[string]string{"name": arguments[0]}, "Purged the deleted topic %s.", arguments[0])
 	}))

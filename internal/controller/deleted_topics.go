@@ -35,7 +35,7 @@ type TopicDeletion struct {
 // DeletedTopic selects among the hidden topics that had Name, for an undeletion or a purge.
 type DeletedTopic struct {
 	Name string `json:"name"`
-	// ID, unless zero, selects one. Otherwise an undeletion takes the last that was deleted, and a purge takes all.
+	// ID, unless zero, selects one. Otherwise an undeletion takes the last that was deleted, and a purge takes an unfinished restore, or else all.
 	ID [16]byte `json:"id,omitzero"`
 }
 
@@ -146,11 +146,12 @@ func planUndeleteTopic(catalog *Catalog, selection *DeletedTopic) ([]batch.Recor
 	return planPublication(catalog, topics[len(topics)-1])
 }
 
-// planPurgeTopic also abandons a restore of that name.
+// planPurgeTopic without an ID only abandons the restore of that name, if there is one. The deleted topics of that name
+// may have records that the backup lacks.
 func planPurgeTopic(catalog *Catalog, selection *DeletedTopic) (records []batch.Record, _ *Error) {
 	topics := catalog.findDeletedTopics(selection)
 	if restoring := catalog.Topics[selection.Name+restoringNameSuffix]; restoring != nil && selection.ID == [16]byte{} {
-		topics = append(topics, restoring)
+		topics = []*Topic{restoring}
 	}
 	if len(topics) == 0 {
 		return nil, selection.newNotFoundError()

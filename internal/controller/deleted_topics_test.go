@@ -97,3 +97,17 @@ func TestConfirmationOfAnEarlierDeletionFreesNoName(t *testing.T) {
 	deleteAt(20)
 	require.Equal(t, []batch.Record(nil), PlanNameRelease(m.catalog, earlier, time.Now()))
 }
+
+func TestAbandoningARestoreKeepsTheDeletedTopic(t *testing.T) {
+	m := newModel(t, 1, 1, 1)
+	m.createTopic("events", 1, 3)
+	source := *m.catalog.Topics["events"]
+	m.deleteUndoably("events")
+	m.runCommand(Command{Restore: &RestoreStep{BackupID: "backup", Topic: &RestoreTopic{Name: "events", Source: source}}})
+	purge := Command{PurgeTopic: &DeletedTopic{Name: "events"}}
+	m.runCommand(purge)
+	require.Nil(t, m.catalog.Topics["events"+restoringNameSuffix])
+	require.Len(t, m.catalog.ListDeletedTopics(), 1)
+	m.runCommand(purge)
+	require.Empty(t, m.catalog.ListDeletedTopics())
+}

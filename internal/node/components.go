@@ -111,7 +111,7 @@ func (n *Node) connectComponents(config Config, environment Environment, disks *
 	n.calls.Init(n.process, rpc.Dependencies{Peers: &n.peers})
 	n.directory.Init(n.process, datadir.Dependencies{Disks: disks, Network: environment.Network, Events: n.events})
 	n.wal.Init(n.process, walwriter.Dependencies{CatchUp: n.catchUp, Scheduler: n.scheduler, Events: n.events})
-	n.disk.Init(n.process, diskspace.Dependencies{Disks: disks, WAL: &n.wal, CatchUp: n.catchUp, Stores: &n.stores})
+	n.disk.Init(n.process, diskspace.Dependencies{Disks: disks, WAL: &n.wal, CatchUp: n.catchUp, Stores: &n.stores, Replicas: &n.replicas})
 	n.prober.Init(n.process, devices.Dependencies{
 		Schedulers: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk, Events: n.events,
 	})

@@ -15,6 +15,7 @@ type Monitor struct {
 
 	spaces          []space // in the order of Disks.Members
 	growth          diskGrowth
+	shortage        shortage
 	isPolling       []bool
 	isWALOutOfSpace bool
 	storeError      error

@@ -15,6 +15,8 @@ const outOfSpaceMemory = 10 * time.Second
 // space is the state of one data directory's file system.
 type space struct {
 	freeBytes, totalBytes int64
+	// measuredFreeBytes is freeBytes, unless an error has reduced that.
+	measuredFreeBytes int64
 	// hasRoom ends at the reserve and begins half a reserve above it, so that the stores do not change disks at each poll.
 	hasRoom        bool
 	outOfSpaceTime time.Duration // until which it has no room
@@ -37,7 +39,7 @@ func (m *Monitor) recordSpace(disk int, freeBytes, totalBytes int64) {
 	if s.hasRoom {
 		minUsableBytes = 0
 	}
-	s.freeBytes, s.totalBytes = freeBytes, totalBytes
+	s.freeBytes, s.measuredFreeBytes, s.totalBytes = freeBytes, freeBytes, totalBytes
 	s.hasRoom = m.getUsableBytes(disk) > minUsableBytes && m.Now() >= s.outOfSpaceTime
 }
 

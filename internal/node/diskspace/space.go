@@ -35,9 +35,6 @@ func (m *Monitor) isBelow(freeBytes int64) bool {
 
 func (m *Monitor) IsFull() bool { return m.isBelow(m.GetReserveBytes()) }
 
-// IsLow reports whether the disk is full, or within one more reserve of that.
-func (m *Monitor) IsLow() bool { return m.isBelow(2 * m.GetReserveBytes()) }
-
 func (m *Monitor) PollDisk() {
 	m.isWALOutOfSpace = vfs.IsOutOfSpace(m.WAL.GetWriteError())
 	if m.storeError != nil && m.Now()-m.storeErrTime > storeErrorMemory {
@@ -54,7 +51,7 @@ func (m *Monitor) pollSpace(disk int) {
 	m.isPolling[disk] = true
 	var freeBytes, totalBytes int64
 	var err error
-	backfillBytes := m.CatchUp.GetWrittenBytes()
+	backfillBytes, startTime := m.CatchUp.GetWrittenBytes(), m.Now()
 	m.Loop.Go(func() { freeBytes, totalBytes, err = m.Disks.Physical.GetSpace(m.Disks.Members[disk].Path) }, func() {
 		if m.isPolling[disk] = false; err != nil {
 			return
@@ -65,6 +62,7 @@ func (m *Monitor) pollSpace(disk int) {
 		}
 		if disk == spanfs.Primary {
 			m.measuredBackfillBytes = backfillBytes
+			m.recordShortage(startTime)
 			freeBytes, totalBytes = m.GetCapacity()
 			m.growth.observeUsage(m.Now(), totalBytes-freeBytes)
 		}

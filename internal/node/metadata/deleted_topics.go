@@ -10,7 +10,7 @@ import (
 	"pacelog/internal/node/rpc"
 )
 
-// purgeInterval lets the previous purge free space before the next one is decided.
+// purgeInterval lets the local catalog show a purge before the next one is decided.
 const purgeInterval = 2 * time.Second
 
 // sealGroups precedes the confirmation of a deletion that keeps its groups. It commits the hidden topic's settings in each
@@ -43,7 +43,8 @@ func (d *topicDeletion) sealGroups(deadline time.Duration, done func(unconfirmed
 	}
 }
 
-// purgeIfDiskIsLow gives up the oldest deleted topic that takes space on this node, before appends are refused.
+// purgeIfDiskIsLow gives up the oldest deleted topic that takes space on this node, before appends are refused. A purge by
+// any node removes replicas here, after which Disk.IsLow needs new measurements.
 func (s *Service) purgeIfDiskIsLow() {
 	if s.isPurging || !s.Disk.IsLow() {
 		return

@@ -117,6 +117,9 @@ func (s *Manager) DeleteNextFile() {
 			s.Logger.Warn("could not delete; will retry", "path", directory, "error", err)
 			s.Loop.After(DeletionRetryDelay, func() { s.DeleteTree(directory) })
 		}
+		if isGone {
+			s.removalTime = s.Now()
+		}
 		if isGone || err != nil {
 			s.deletedTrees = s.deletedTrees[1:]
 		}

@@ -127,6 +127,7 @@ func (s *Manager) CloseUnusedStore(g *group.Group) {
 		})
 	} else if state.isStoreRemoved {
 		state.isStoreRemoved = false
+		s.closingStoreCount--
 		s.DeleteTree(s.GetStoreDirectory(g))
 	}
 }
@@ -169,7 +170,10 @@ func (s *Manager) SuspendHungRead(g *group.Group, requested segment.Range, maxBy
 
 // DeleteStore deletes the files of a closed replica once nothing uses them.
 func (s *Manager) DeleteStore(g *group.Group) {
-	getState(g).isStoreRemoved = true
+	if state := getState(g); !state.isStoreRemoved {
+		state.isStoreRemoved = true
+		s.closingStoreCount++
+	}
 	s.CloseUnusedStore(g)
 }
 

@@ -21,6 +21,9 @@ type Manager struct {
 	deletionQueue []*group.Group
 	// deletedTrees are directories that wait to be deleted, a file at a time.
 	deletedTrees []string
+	// closingStoreCount stores are deleted once they are closed. removalTime is when the last directory was deleted.
+	closingStoreCount int
+	removalTime       time.Duration
 	// storesByDisk has the replicas with an open store, by diskChoice.target, on a node with several disks.
 	storesByDisk [][]*group.Group
 }
@@ -55,5 +58,13 @@ func (s *Manager) GetOpenStoreCount() int { return s.openStoreCount }
 
 // GetStore returns nil unless the store is open. Work off the loop uses RunStoreJob instead.
 func (s *Manager) GetStore(g *group.Group) *segment.Store { return getState(g).store }
+
+// GetRemovalTime returns when the deletion of a store or another directory last freed space, or the current time if one is pending.
+func (s *Manager) GetRemovalTime() time.Duration {
+	if s.closingStoreCount > 0 || len(s.deletedTrees) > 0 {
+		return s.Now()
+	}
+	return s.removalTime
+}
 
 func (s *Manager) ListPendingDeletions() []string { return s.deletedTrees }
