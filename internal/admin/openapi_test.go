@@ -45,7 +45,7 @@ var routeSummaries = map[string]string{
 	"DELETE /topics/{topic}":               "Delete a topic; unless purge is true, it can be undeleted until purge_time",
 	"GET /deleted-topics":                  "The topics that can be undeleted",
 	"POST /topics/{topic}/undelete":        "Give the last deleted topic of this name, or the one with topic_id, its name back",
-	"POST /topics/{topic}/purge":           "Remove the records of all deleted topics of this name and abandon its restore, or remove only those of topic_id",
+	"POST /topics/{topic}/purge":           "Abandon the unfinished restore of this name, or else remove the records of all deleted topics of this name, or only those of topic_id",
 	"POST /topics/{topic}/compact":         "Commit a compaction point in every group now",
 	"GET /groups":                          "All groups, or those of one topic",
 	"GET /groups/{group}":                  "A group with its replicas and leader changes",
