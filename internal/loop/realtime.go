@@ -3,6 +3,7 @@ package loop
 import (
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 )
@@ -102,8 +103,19 @@ func (l *Realtime) handleWakeup(hasInput bool) {
 // runIfIdle requires the mutex. Its caller has other work, so it runs one batch and leaves the rest to a new goroutine.
 func (l *Realtime) runIfIdle() {
 	if !l.isRunning {
+		defer crashOnPanic()
 		l.isRunning = true
 		l.endTurn(l.runBatch())
+	}
+}
+
+// crashOnPanic keeps a task's panic from the caller of Post. If that recovered it, as net/http does, the process would
+// go on with a loop that never runs again.
+func crashOnPanic() {
+	if cause := recover(); cause != nil {
+		message := fmt.Sprintf("%v\n\n%s", cause, debug.Stack())
+		go func() { panic(message) }()
+		select {}
 	}
 }
 
