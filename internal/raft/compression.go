@@ -21,6 +21,9 @@ const (
 	dictionaryTimeout = time.Second
 	// maxExpandedBytes bounds what the compressed entries of one message decode to. A leader sends less.
 	maxExpandedBytes = 2 * maxMessageBytes
+	// minAliasedBytes is the size from which a received entry stays in its frame. A node sends a frame once it has that
+	// size, so such an entry retains at most as many bytes of other groups as it has itself.
+	minAliasedBytes = 256 << 10
 )
 
 var errUndecodableEntry = errors.New("a compressed entry does not decode with the latest dictionary")
@@ -153,6 +156,12 @@ func (d *dictionaries) expandEntries(entries []Entry, maxBytes int) []Entry {
 func (g *Group) expandMessage(message *Message) {
 	if message.Term < g.term {
 		message.Entries = message.Entries[:0] // they must not replace the current leader's dictionary
+	}
+	// Memory budgets count an entry by its length, and a quiet group keeps its entries far longer than a frame's others.
+	for i := range message.Entries {
+		if entry := &message.Entries[i]; len(entry.Data) < minAliasedBytes {
+			entry.Data = bytes.Clone(entry.Data)
+		}
 	}
 	message.Entries = g.dictionaries.expandEntries(message.Entries, maxExpandedBytes)
 	if len(message.Entries) > 0 { // uncompressed ones too keep the leader's dictionary from expiring

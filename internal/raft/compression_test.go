@@ -89,3 +89,19 @@ func TestFollowersKeepTheDictionaryDuringLargeEntries(t *testing.T) {
 	leader.proposeSimilar(1)
 	require.Equal(t, leader.GetLastIndex(), leader.GetCommitIndex(), "the small entry needs no retransmission")
 }
+
+// A frame also holds the entries of other groups, so one small entry must not keep it in memory.
+func TestReceivedEntryDoesNotRetainItsFrame(t *testing.T) {
+	follower := newTestCluster(t, 3).nodes[2]
+	var frame wire.Writer
+	sent := Message{
+		Kind: MessageAppend, From: 1, To: 2, Term: follower.GetTerm(), Index: follower.GetLastIndex(), LogTerm: follower.GetTerm(),
+		Entries: []Entry{{Term: follower.GetTerm(), Kind: FirstUserEntry, Data: []byte("small")}},
+	}
+	sent.Encode(&frame)
+	var received Message
+	received.Decode(&wire.Reader{Buffer: frame.Buffer})
+	follower.Step(1, &received)
+	clear(frame.Buffer)
+	require.Equal(t, "small", string(follower.tail.getEntry(sent.Index+1).Data))
+}

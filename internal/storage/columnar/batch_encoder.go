@@ -7,6 +7,10 @@ import (
 	"pacelog/internal/batch"
 )
 
+// maxItemCount bounds the records and headers of a block that become columns. Each takes up to 200 bytes of the
+// encoder's memory, and as few as 2 of the input. Batches beyond that stay opaque.
+const maxItemCount = 1 << 16
+
 // span is the bytes [start, end) of the input. A null string has an end below its start.
 type span struct{ start, end int }
 
@@ -45,7 +49,8 @@ func (r *recordReader) readString() span {
 	return span{start, start + length}
 }
 
-// parseRecords fills e.records and e.headers, and reports whether they determine the bytes of content.
+// parseRecords fills e.records and e.headers, and reports whether they determine the bytes of content
+// and fit maxItemCount.
 func (e *encoder) parseRecords(content span) bool {
 	r := recordReader{data: e.raw[:content.end], position: content.start}
 	for r.position < content.end && !r.hasFailed {
@@ -56,6 +61,9 @@ func (e *encoder) parseRecords(content span) bool {
 		record := &e.records[len(e.records)-1]
 		record.timestampDelta, record.offsetDelta = r.readVarint(), r.readVarint()
 		record.key, record.value, record.headerCount = r.readString(), r.readString(), int(r.readVarint())
+		if e.itemCount += 1 + min(max(record.headerCount, 0), maxItemCount); e.itemCount > maxItemCount {
+			return false
+		}
 		for index := 0; index < record.headerCount && !r.hasFailed; index++ {
 			key, value := r.readString(), r.readString()
 			e.headers, r.hasFailed = append(e.headers, key, value), r.hasFailed || key.isNull()

@@ -263,3 +263,19 @@ func BenchmarkCodec(b *testing.B) {
 		})
 	}
 }
+
+func TestMemoryOfManyHeadersAndRecordsIsBounded(t *testing.T) {
+	withHeaders := batch.Record{Headers: slices.Repeat([]batch.Header{{Value: []byte{}}}, 1000)}
+	for name, raw := range map[string][]byte{
+		"headers":         batch.Build(slices.Repeat([]batch.Record{withHeaders}, 990)),
+		"batches":         bytes.Repeat(batch.Build([]batch.Record{withHeaders}), 990),
+		"records":         batch.Build(make([]batch.Record, 200_000)),
+		"a single record": batch.Build([]batch.Record{{Headers: slices.Repeat(withHeaders.Headers, 990)}}),
+	} {
+		e := newEncoder()
+		_, err := e.addBatches(raw, Limit{})
+		require.NoError(t, err)
+		require.Less(t, cap(e.records)+cap(e.headers)+e.reset(), 3*maxStepCount, name)
+		checkRoundTrip(t, raw)
+	}
+}

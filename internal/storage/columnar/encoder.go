@@ -97,6 +97,7 @@ type encoder struct {
 	fields     []*field // beyond its length are fields for reuse
 	edgeCount  int
 	stepCount  int // edges followed
+	itemCount  int // records and headers parsed
 	text       wire.Writer
 	dictionary dictionary
 	inference  inference
@@ -130,7 +131,7 @@ func (e *encoder) reset() (capacity int) {
 		}
 	}
 	e.raw, e.fields, e.text.Buffer, e.reservesHead = nil, e.fields[:0], e.text.Buffer[:0], false
-	e.cursor, e.edgeCount, e.stepCount, e.lastCount, e.valueCount = bitCursor{}, 0, 0, 0, 0
+	e.cursor, e.edgeCount, e.stepCount, e.itemCount, e.lastCount, e.valueCount = bitCursor{}, 0, 0, 0, 0, 0
 	e.inference.reset()
 	e.predictor.reset()
 	return capacity
