@@ -46,7 +46,7 @@ Failures in three different seconds are a problem, and fewer a warning. Malforme
 | `lost majority`, `higher term` | It cannot reach a majority, or another was elected. |
 | `disk failure` | A write fails, or the flush of a full WAL stalls for 5 s. |
 | `disk failure` | A WAL write stalls for 1 s (plus 1 s per 4 MiB), and another majority's disks are five times as fast. If those are overloaded, it must stall for 5 s. Within a minute of the previous change, the leader stays for 5 s if its followers commit. |
-| `commits stalled` | Nothing has committed for 2 s, and another majority could commit. Or an overloaded leader has admitted no append of the group for 2 s, under the conditions of `appends failing`, and another majority is five times as fast. That case skips the minute only after a change for `no leader at startup`, `leader unreachable`, `shutdown` or `operator`. |
+| `commits stalled` | Nothing has committed for 2 s, and another majority could commit. |
 | `shutdown` | After SIGTERM, transfers are spread over 2.5 s, or 7 s for librdkafka and sarama producers (also in a drain), because those pause at each move. |
 
 Timeouts grow by up to 4 s on a node that is short of processor time, and toward one that is overloaded. A longer pause moves its groups. The other changes wait until the group's previous change is a minute old:

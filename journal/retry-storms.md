@@ -68,7 +68,7 @@ acknowledgement after 2 s, with writes of 600 and of 800 ms, and then the most c
 | On one node, after another was killed | 6, 11%; 2 | 15, 16%; 2 | 6, 11%; 2 |
 
 The waiver gains where a lasting fault meets an election that did not judge the winner, as on the 12 servers. Against a moving fault it gains nothing in this table.
-So it now applies only if the previous change was `no leader at startup`, `leader unreachable`, `shutdown` or `operator`. Two changes for slowness are again a minute apart.
+The next build applied it only if the previous change was `no leader at startup`, `leader unreachable`, `shutdown` or `operator`. Two changes for slowness are again a minute apart.
 
 With processes, the flapping did gain something, which virtual time had hidden. The audit's `moving-slow-disk` ran three times for 70 s, with both builds side by side on 12 cores of a shared host:
 
@@ -79,6 +79,8 @@ With processes, the flapping did gain something, which virtual time had hidden. 
 
 So the promise costs about 1,200 more failed appends per run, or 1.1% of them. An earlier variant of the scenario had 580 with the waiver, and 6,900 with ea1ff983, which differs in much else.
 On a saturated host the scenario shows nothing: no node is five times as fast as another, and no leader changes.
+
+The waiver has since been [removed](bugs/bug-overloaded-leader-ignores-the-minute.md).
 
 Not built: letting the slow leader commit without its disk, as a full one does. It would need no leader change, but leaves a gap that its readers cannot pass, and does nothing for a starved processor.
 

@@ -48,7 +48,7 @@ func FailsToo(peer, self Health) bool {
 
 // planFallback returns the zero Decision unless the group moves in this round.
 func (r *round) planFallback(group *Group) Decision {
-	if !group.MayMove && !group.IsUnserved || len(group.Alternatives) == 0 {
+	if !group.MayMove || len(group.Alternatives) == 0 {
 		return Decision{}
 	}
 	target := r.chooseSuccessor(group, func(node ids.Node, health *Health) bool {
@@ -56,9 +56,6 @@ func (r *round) planFallback(group *Group) Decision {
 	})
 	if target == ids.NoNode {
 		return Decision{}
-	}
-	if !group.MayMove {
-		return r.assignGroup(group, target, ReasonStall, "no append is admitted; leader: "+r.Self.String())
 	}
 	decision := r.assignGroup(group, target, ReasonFailing, "leader: "+r.Self.String())
 	if slices.Contains(group.FasterLeaders, target) {

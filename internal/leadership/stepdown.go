@@ -80,10 +80,6 @@ type Group struct {
 	IsStalled bool
 	// Alternatives are the voters that may have done better for some seconds; see Fallback.
 	Alternatives []ids.Node
-	// IsUnserved means that this node is overloaded, has appended nothing to the group for StallTimeout although clients
-	// try, and that the other nodes have a much faster majority. It moves to an alternative regardless of MayMove, so
-	// this is set only if the previous change was for a stopped or unreachable node, or by an operator.
-	IsUnserved bool
 }
 
 // getPreferenceRank is lowest for a preferred node, and highest for an outgoing one.

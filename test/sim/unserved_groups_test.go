@@ -33,19 +33,20 @@ func (s *scenario) floodRecentLeader(slowServers ...*server) (groups []ids.Group
 	return groups
 }
 
-func TestGroupsThatGetNoAppendLeaveAnOverloadedLeaderWithinItsMinute(t *testing.T) {
+// The leader still commits what it admits, so no stepdown is forced.
+func TestGroupsThatGetNoAppendLeaveAnOverloadedLeaderAfterItsMinute(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
 		groups := s.floodRecentLeader(s.leader)
-		movedCount := 0
 		for _, id := range groups {
-			if slices.Equal(s.listChangeReasons(id), []string{leadership.ReasonOperator, leadership.ReasonStall}) {
-				movedCount++
-			} else {
-				require.Equal(t, []string{leadership.ReasonOperator}, s.listChangeReasons(id))
-			}
+			require.Equal(t, []string{leadership.ReasonOperator}, s.listChangeReasons(id))
 		}
-		require.Greater(t, movedCount, len(groups)/2)
+		s.scheduler.RunFor(leadership.MinLeaderAge - 20*time.Second)
+		s.leader.extraDiskDelay = 800 * time.Millisecond
+		s.runLoad(15*time.Second, 500*time.Millisecond, 0, 30_000, groups...)
+		s.leader.extraDiskDelay = 0
+		movedGroups := slices.DeleteFunc(slices.Clone(groups), func(id ids.Group) bool { return s.findLeader(id) == s.leader.process })
+		require.Greater(t, len(movedGroups), len(groups)/2)
 	})
 }
 

@@ -2,7 +2,6 @@ package leaders
 
 import (
 	"slices"
-	"time"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
@@ -14,8 +13,6 @@ import (
 type fallbackState struct {
 	leadership.Fallback
 	nextOffset int64
-	// servedTime is when the group last had a new append, or no failing one.
-	servedTime time.Duration
 	// hasSlowLinks means that a transfer would not deliver the tail in time.
 	hasSlowLinks bool
 }
@@ -25,9 +22,6 @@ func (s *Supervisor) findAlternatives(g *group.Group, described *leadership.Grou
 	state := &getState(g).fallback
 	hasAppended := g.GetState().NextOffset > state.nextOffset
 	state.nextOffset = g.GetState().NextOffset
-	if hasAppended || !s.Appends.IsFailing(g) || state.servedTime == 0 {
-		state.servedTime = s.Now()
-	}
 	// Appends that are only slow do not justify the load on a busy successor.
 	proven := slices.DeleteFunc(slices.Clone(described.FasterLeaders), func(node ids.Node) bool { return !s.GetHealth(node).CanTakeLoad() })
 	if state.hasSlowLinks = false; !s.Appends.IsFailing(g) {
@@ -47,26 +41,6 @@ func (s *Supervisor) findAlternatives(g *group.Group, described *leadership.Grou
 	})
 	candidates = slices.DeleteFunc(candidates, func(node ids.Node) bool { return leadership.FailsToo(s.GetHealth(node), self) })
 	return state.ObserveCandidates(s.Now(), candidates, proven)
-}
-
-// externalChangeReasons are the leader changes that no measurement of a node has caused. After any other, a further
-// change within leadership.MinLeaderAge would let a fault that moves between nodes pass the group around.
-var externalChangeReasons = []string{raft.ReasonNoLeader, raft.ReasonLeaderLost, leadership.ReasonShutdown, leadership.ReasonOperator}
-
-// isUnserved implements leadership.Group.IsUnserved. It follows findAlternatives.
-func (s *Supervisor) isUnserved(g *group.Group) bool {
-	self := s.Health.GetHealth()
-	if !self.IsOverloaded || s.Now()-getState(g).fallback.servedTime < leadership.StallTimeout ||
-		!slices.Contains(externalChangeReasons, g.GetElectionCause().Reason) {
-		return false
-	}
-	return g.GetMembership().HasQuorum(func(member raft.Member) bool {
-		if member.Node == s.Config.ID || !g.GetLink(member.Node).CanReach(member) {
-			return false
-		}
-		peer := s.GetHealth(member.Node)
-		return !peer.IsFailed && peer.IsMuchFasterThan(self)
-	})
 }
 
 // findLeadersBeyondBrokenLinks returns the voters that would commit much sooner with voters that this node does not

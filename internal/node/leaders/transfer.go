@@ -111,7 +111,6 @@ func (s *Supervisor) planTransfers() {
 			described.MayMove = described.MayMove && s.Now() >= getState(g).attempt.retryTime
 			described.IsStalled, described.FasterLeaders = s.isCommitStalled(g), s.findFasterLeaders(g)
 			described.Alternatives = s.findAlternatives(g, &described)
-			described.IsUnserved = s.isUnserved(g)
 			if !s.isHandoverDeferred(g, &described, input) {
 				input.Groups = append(input.Groups, described)
 			}
@@ -130,10 +129,9 @@ func (s *Supervisor) planTransfers() {
 			g.AbstainFromElection()
 			g.MarkDirty()
 		case decision.Target != ids.NoNode:
-			isUnserved := decision.Reason == leadership.ReasonStall && input.ForcedReason == ""
-			_ = s.transferTo(g, decision.Target, cause, input.ForcedReason != "" || isUnserved) // the target is a voter and no transfer runs
+			_ = s.transferTo(g, decision.Target, cause, input.ForcedReason != "") // the target is a voter and no transfer runs
 			s.lastTransferTime = s.Now()
-			if decision.Reason == leadership.ReasonFailing || isUnserved { // an unfit node is quarantined already
+			if decision.Reason == leadership.ReasonFailing { // an unfit node is quarantined already
 				s.Health.RecordLeaderFailure()
 			}
 		case input.ForcedReason != "" && decision.Hold == leadership.HoldNoSuccessor && g.CanOthersElect():
