@@ -34,6 +34,7 @@ func (s *Service) getBackupRoutes() map[string]http.Handler {
 	return map[string]http.Handler{
 		"GET" + prefix + "/backup/catalog":                                           serveJSON(s.getBackupCatalog),
 		"POST" + prefix + "/backup/groups/{id}/snapshot":                             serveJSON(s.takeSnapshot),
+		"POST" + prefix + "/backup/groups/{id}/commits":                              serveJSON(s.listCommits),
 		"POST" + prefix + "/backup/groups/{id}/blocks":                               serveJSON(s.readSnapshotBlocks),
 		"GET" + prefix + "/backup/groups/{id}/producers/{file}/{position}":           serveJSON(s.readProducerFile),
 		"POST" + prefix + "/restore":                                                 serveJSON(s.runRestoreStep),
@@ -159,6 +160,17 @@ func (s *Service) takeSnapshot(request *http.Request, body *api.SnapshotRequest)
 		})
 	}
 	return snapshot, err
+}
+
+func (s *Service) listCommits(request *http.Request, query *transactions.CommitQuery) (*transactions.Commits, error) {
+	id, err := parsePathNumber(request, "id")
+	if err != nil {
+		return nil, err
+	}
+	if query.HoldMillis < 0 || query.HoldMillis > transactions.MaxCommitHold.Milliseconds() {
+		return nil, newError(controller.CodeInvalid, "hold_ms is %d, expected 0 to %d", query.HoldMillis, transactions.MaxCommitHold.Milliseconds())
+	}
+	return awaitResult(request.Context(), func(done func(*transactions.Commits, error)) { s.node.ListCommits(ids.Group(id), *query, done) })
 }
 
 func (s *Service) readSnapshotBlocks(request *http.Request, body *api.BlocksRequest) (*api.Binary, error) {

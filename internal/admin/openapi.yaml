@@ -1398,6 +1398,31 @@ components:
         write_limit_bytes_per_second:
           type: number
       type: object
+    node.CommitPosition:
+      properties:
+        marker_count:
+          type: integer
+        term:
+          type: integer
+      type: object
+    node.CommitQuery:
+      properties:
+        ends_hold:
+          type: boolean
+        hold_ms:
+          type: integer
+        since:
+          $ref: '#/components/schemas/node.CommitPosition'
+      type: object
+    node.Commits:
+      properties:
+        groups:
+          items:
+            type: integer
+          type: array
+        position:
+          $ref: '#/components/schemas/node.CommitPosition'
+      type: object
     node.Counters:
       properties:
         append_bytes:
@@ -1959,6 +1984,30 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: The first stored blocks of a range, from the node that took the snapshot
+  /v1/admin/backup/groups/{id}/commits:
+    post:
+      parameters:
+        - description: A group ID.
+          in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/node.CommitQuery'
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/node.Commits'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: The groups in which a transaction coordinator has committed since a position; it can also hold new commits back
   /v1/admin/backup/groups/{id}/producers/{file}/{position}:
     get:
       parameters:

@@ -11,6 +11,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/node/transactions"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/version"
@@ -70,6 +71,11 @@ func (c *Client) GetBackupCatalog(ctx context.Context) (*BackupCatalog, error) {
 // TakeSnapshot requires that the client's node leads the group.
 func (c *Client) TakeSnapshot(ctx context.Context, group ids.Group, request SnapshotRequest) (*node.Snapshot, error) {
 	return call[node.Snapshot](ctx, c, http.MethodPost, fmt.Sprintf("/backup/groups/%d/snapshot", group), request)
+}
+
+// ListCommits requires that the client's node leads the group, which is one of controller.TransactionsTopic.
+func (c *Client) ListCommits(ctx context.Context, group ids.Group, query transactions.CommitQuery) (*transactions.Commits, error) {
+	return call[transactions.Commits](ctx, c, http.MethodPost, fmt.Sprintf("/backup/groups/%d/commits", group), query)
 }
 
 // ReadSnapshotBlocks returns the first blocks of the requested offsets, with verified checksums.

@@ -22,12 +22,19 @@ func (p *partition) startMarkers(e *entry) {
 }
 
 func (p *partition) finishMarker(e *entry, id ids.Group) {
+	if e.isCommit {
+		p.noteCommitMarker(id)
+	}
 	index, _ := slices.BinarySearch(e.ended.groups, id)
 	if e.ended.groups = slices.Delete(e.ended.groups, index, index+1); e.hasPendingMarkers() {
 		return
 	}
 	e.ended.groups, e.completionTime = nil, p.service.Now()
 	p.noteUpdate(e)
+	p.retryBlockedRequests(e)
+}
+
+func (p *partition) retryBlockedRequests(e *entry) {
 	blocked := e.blocked
 	e.blocked = nil
 	for _, r := range blocked {

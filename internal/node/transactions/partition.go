@@ -40,6 +40,7 @@ type partition struct {
 
 	loadRequests []*request
 	writer       writer
+	commits      commitHistory
 }
 
 // entry is one transactional ID.
@@ -60,7 +61,7 @@ type entry struct {
 	markedSerial uint64
 	// completionTime, unless 0, is when the last marker was written, which no write has recorded yet.
 	completionTime time.Duration
-	blocked        []*request // wait for the markers
+	blocked        []*request // wait for the markers, or for the end of a hold
 	// connectionTime is the latest EndRequest.ConnectionTime of the ID's requests in this term.
 	connectionTime time.Duration
 }
@@ -177,11 +178,14 @@ func (p *partition) sweep() {
 	if !p.isLoaded {
 		return
 	}
+	if p.isHoldingCommits() && now >= p.commits.holdEnd {
+		p.endHold()
+	}
 	p.writer.answerWaiters(nodeerr.ErrCoordinatorUnavailable, func(w *waiter) bool { return w.deadline != 0 && now >= w.deadline })
 	for _, e := range p.active {
 		failRequests(&e.blocked, ErrMarkersPending, isExpired)
-		// The cluster's time may have become known after the load.
-		if e.isOngoing() && (now >= e.deadline || e.isInherited(p) && p.getAge(e.ongoing.startTime) >= e.timeout) {
+		// The cluster's time may have become known after the load. A held commit must not time out.
+		if e.isOngoing() && !p.isHoldingCommits() && (now >= e.deadline || e.isInherited(p) && p.getAge(e.ongoing.startTime) >= e.timeout) {
 			p.abortEntry(e)
 		}
 		if e.completionTime != 0 && now >= e.completionTime+completionDelay {

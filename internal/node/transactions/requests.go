@@ -236,6 +236,9 @@ func (s *Service) EndTransaction(end EndRequest, done func(Producer, error)) {
 			if isEmptyAbort := end.BumpsEpoch && !end.IsCommit && end.Producer == e.producer && !e.isOngoing(); isEmptyAbort && p.isDiskFull() {
 				return false, nodeerr.ErrDiskFull
 			}
+			if end.IsCommit && end.Producer == e.producer && e.isOngoing() && p.isHoldingCommits() {
+				return false, ErrMarkersPending // The client retries it, also after a hold that outlasts the request.
+			}
 			isChanged, err := e.endTransaction(p, end.Producer, end.IsCommit, end.BumpsEpoch)
 			next = e.producer
 			return isChanged, err
