@@ -70,7 +70,7 @@ Issue a new one first. The revoked certificates are not needed, and node certifi
 		Example: `  pacelog cert create certs
   pacelog cert revoke --tls-dir certs/admin`,
 	}, func(s *session, _ []string) error {
-		if s.connection.tlsConfig == nil || len(s.connection.tlsConfig.Certificates) == 0 {
+		if s.connection.tlsConfig == nil || len(s.connection.tlsConfig.Certificates) == 0 || !auth.IsAdminCertificate(s.connection.tlsConfig.Certificates[0].Leaf) {
 			return errors.New("--tls-dir must hold the admin certificate to keep, and --user must not be given")
 		}
 		cutoff := formatTime(s.connection.tlsConfig.Certificates[0].Leaf.NotBefore)

@@ -17,16 +17,22 @@ import (
 
 var errNoHeader = errors.New("is not the header name,password, which a CSV file must start with")
 
+var errHeaderRow = errors.New(`looks like a header, because it has only labels or words; remove it, or give a user with these values as a line {"name":"...","password":"..."}`)
+
 // readLogins reads an import file. Its errors quote nothing that could be a password.
 func readLogins(input io.Reader) ([]api.Login, error) {
 	var logins []api.Login
 	var header csvHeader
+	var survey labelSurvey
 	nameLines := map[string]int{}
 	for lines := newLineReader(input); ; {
 		line, err := lines.readLine()
 		if err == io.EOF && len(logins) == 0 {
 			return nil, errors.New("the file lists no user")
 		} else if err == io.EOF {
+			if err := survey.checkRows(); err != nil {
+				return nil, err
+			}
 			return logins, nil
 		}
 		var login api.Login
@@ -46,6 +52,8 @@ func readLogins(input io.Reader) ([]api.Login, error) {
 			continue
 		case isCSV && placeholderPattern.MatchString(login.Password):
 			err = errors.New("has a placeholder or a column label instead of a password")
+		case isCSV && isHeaderRow(login):
+			err = errHeaderRow
 		case isCSV && isTotalRow(login, len(logins)):
 			err = errors.New("looks like a total; remove it, or give a user with these values as JSON Lines")
 		case controller.ValidateUserName(login.Name) != nil:
@@ -59,6 +67,9 @@ func readLogins(input io.Reader) ([]api.Login, error) {
 		}
 		if err != nil {
 			return nil, fmt.Errorf("line %d %w", lines.lineNumber, err)
+		}
+		if isCSV {
+			survey.addRow(lines.lineNumber, login)
 		}
 		nameLines[login.Name] = lines.lineNumber
 		logins = append(logins, login)
