@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"net/netip"
@@ -23,15 +24,19 @@ func (s *Service) attachAuditLog(request *http.Request) *http.Request {
 	return request.WithContext(context.WithValue(request.Context(), auditLogKey{}, s.auditLog))
 }
 
+// IsChange reports whether a request to the admin API may change the cluster. That holds for every method but GET and
+// HEAD, unless the route is named here.
+func IsChange(request *http.Request) bool {
+	path := strings.TrimPrefix(request.URL.Path, api.PathPrefix)
+	return request.Method != http.MethodGet && request.Method != http.MethodHead && path != "/nodes/safe-to-stop" &&
+		!strings.HasPrefix(path, "/backup/") && (!strings.HasPrefix(path, "/groups/") || !strings.HasSuffix(request.URL.EscapedPath(), "/verify"))
+}
+
 // isAudited reports whether a route changes the cluster, or exports its users. The transfers of a backup or a restore
 // are left out: they follow an audited request by the thousand.
 func isAudited(request *http.Request) bool {
 	path := strings.TrimPrefix(request.URL.Path, api.PathPrefix)
-	if request.Method == http.MethodGet || request.Method == http.MethodHead {
-		return path == "/backup/catalog"
-	}
-	return request.Pattern != "/" && path != "/nodes/safe-to-stop" && !strings.HasSuffix(request.Pattern, "/verify") &&
-		!strings.HasPrefix(path, "/backup/") && !strings.HasPrefix(path, "/restore/")
+	return path == "/backup/catalog" || IsChange(request) && request.Pattern != "/" && !strings.HasPrefix(path, "/restore/")
 }
 
 // NewAuditEvent describes a request. principal may be nil.
@@ -46,19 +51,27 @@ func NewAuditEvent(request *http.Request, principal *auth.Principal) audit.Event
 }
 
 // auditRequest follows the handler of a request whose decoded body is body.
-func auditRequest(request *http.Request, body any, err error) {
+func auditRequest(request *http.Request, body, response any, err error) {
+	if plan, isRecovery := response.(*api.Recovery); err == nil && isRecovery && !plan.IsDone {
+		if len(plan.Refusals) == 0 {
+			return // a dry run
+		}
+		err = errors.New(strings.Join(plan.Refusals, ". "))
+	}
 	event := NewAuditEvent(request, auth.GetPrincipal(request.Context()))
 	if event.Outcome = audit.Succeeded; err != nil {
 		switch event.Error = err.Error(); toAPIError(err).Code {
 		case codeForbidden:
 			event.Outcome = audit.Denied
+		case codeUnauthenticated:
+			event.Outcome = audit.LoginFailed
 		case api.CodeOutcomeUnknown:
 			event.Outcome = audit.Unknown
 		default:
 			event.Outcome = audit.Failed
 		}
 	}
-	if event.Outcome != audit.Denied && !isAudited(request) {
+	if event.Outcome != audit.Denied && event.Outcome != audit.LoginFailed && !isAudited(request) {
 		return
 	}
 	switch decoded := body.(type) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pacelog/internal/api"
+	"pacelog/internal/auth"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/retry"
@@ -65,6 +66,9 @@ func (m method[Request, Response]) register(s *Service, serve func(context.Conte
 }
 
 func (m method[Request, Response]) call(ctx context.Context, s *Service, target ids.Node, request Request) (*Response, error) {
+	if err := auth.GetPermit(ctx).Check(); err != nil {
+		return nil, err
+	}
 	payload, err := json.Marshal(request)
 	if err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ func (s *Service) addCertificateState(report *node.Report) {
 	}
 	problems, warnings := describeNodeCertificate(certificates.GetExpiry(), certificates.GetReloadFailure(), time.Now())
 	if tokens := s.tokens.Load(); tokens != nil && tokens.GetFailure() != nil {
-		warnings = append(warnings, "the keys of --oauth-jwks cannot be loaded, so tokens with a new key are refused; the node's log has the cause")
+		warnings = append(warnings, "the keys of --oauth-jwks cannot be loaded or are all withdrawn, so tokens with a new key are refused; the node's log has the cause")
 	}
 	report.Problems, report.Warnings = append(report.Problems, problems...), append(report.Warnings, warnings...)
 }

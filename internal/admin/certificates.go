@@ -9,9 +9,12 @@ import (
 
 // checkCertificateCutoff refuses a time that would also revoke the certificates that are issued next, which
 // could lock every administrator out. The controller checks the syntax.
-func checkCertificateCutoff(command *controller.Command) error {
+func checkCertificateCutoff(catalog *controller.Catalog, command *controller.Command) error {
 	if command.AlterSettings == nil {
 		return nil
+	}
+	if refusal := catalog.CheckCutoffChange(command.AlterSettings); refusal != nil { // A metadata leader of release 0.5.0 would lower it.
+		return refusal
 	}
 	value := command.AlterSettings.Set[controller.AdminCertificateCutoffSetting]
 	cutoff, err := time.Parse(time.RFC3339, value)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
@@ -41,7 +42,8 @@ func (s *Service) applyCredentialPolicy(request *http.Request, policy api.Creden
 	if policy != api.ResetCredentials {
 		return nil
 	}
-	_, err := s.revokeAll(request, nil)
+	// The recovery has outdated every earlier version.
+	_, err := s.revokeAll(request.WithContext(WithConnectionVersion(request.Context(), nil)), nil)
 	if err != nil && s.node.GetCatalog().HasCredentials(auth.GetPrincipal(request.Context()).GetCaller()) {
 		return newError(controller.CodeConflict, "the metadata group is recovered, but the reset of its credentials is not confirmed; run pacelog user revoke-all: %v", err)
 	} else if err != nil {
@@ -50,13 +52,23 @@ func (s *Service) applyCredentialPolicy(request *http.Request, policy api.Creden
 	return nil
 }
 
-// revokeAll continues after an unknown outcome that has made progress, because one unreachable node causes that.
+// revokeAll continues after an unknown outcome that has made progress, because one unreachable node causes that. Each
+// further step has the version at which the previous one ended, so it deletes no user who was created since.
 func (s *Service) revokeAll(request *http.Request, _ *api.Empty) (*api.Empty, error) {
 	caller := auth.GetPrincipal(request.Context()).GetCaller()
+	var expected *controller.Version
 	for {
-		previousVersion := s.node.GetCatalog().UserVersion
-		_, err := s.execute(request.Context(), controller.Command{RevokeAll: &struct{}{}})
-		if catalog := s.node.GetCatalog(); !catalog.HasCredentials(caller) || err != nil && catalog.UserVersion == previousVersion {
+		var next atomic.Pointer[controller.Version]
+		previousCount := s.node.GetCatalog().CountCredentials()
+		_, err := s.execute(request.Context(), controller.Command{
+			RevokeAll: &struct{}{}, Version: expected, HandleVersion: func(ended controller.Version) { next.Store(&ended) },
+		})
+		if err != nil && expected != nil && next.Load() == nil {
+			return nil, newError(api.CodeOutcomeUnknown, "some or all users are revoked, but a further step failed with %s; "+
+				"check pacelog user list, and repeat the command", toAPIError(err).Code)
+		}
+		catalog := s.node.GetCatalog()
+		if expected = next.Load(); expected == nil || !catalog.HasCredentials(caller) || err != nil && catalog.CountCredentials() >= previousCount {
 			return &api.Empty{}, err
 		}
 	}

@@ -7,13 +7,15 @@ import (
 	"net/http"
 
 	"pacelog/internal/api"
+	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/node"
 )
 
 const (
-	codeForbidden = "forbidden"
-	codeTooLarge  = "too_large"
+	codeForbidden       = "forbidden"
+	codeTooLarge        = "too_large"
+	codeUnauthenticated = "unauthenticated"
 )
 
 func newError[Code ~string](code Code, format string, arguments ...any) *api.Error {
@@ -28,6 +30,12 @@ func toAPIError(err error) *api.Error {
 	switch {
 	case errors.As(err, &apiError):
 		code = apiError.Code
+	case errors.Is(err, auth.ErrLoginEnded):
+		code = codeUnauthenticated
+	case errors.Is(err, auth.ErrRightLost):
+		code = codeForbidden
+	case isOutdatedConnection(err):
+		code = api.CodeUnavailable
 	case errors.As(err, &controllerError):
 		code = string(controllerError.Code)
 	case errors.Is(err, node.ErrOutcomeUnknown), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
@@ -53,6 +61,8 @@ func getStatusCode(code string) int {
 		return http.StatusPreconditionFailed
 	case string(controller.CodeVersionRequired):
 		return http.StatusPreconditionRequired
+	case codeUnauthenticated:
+		return http.StatusUnauthorized
 	case codeForbidden:
 		return http.StatusForbidden
 	case codeTooLarge:

@@ -37,7 +37,7 @@ func TestCertificateCutoffLocksNoNewCertificateOut(t *testing.T) {
 	command := &controller.Command{AlterSettings: &controller.AlterSettings{
 		Set: map[string]string{controller.AdminCertificateCutoffSetting: cutoff.Format(time.RFC3339)},
 	}}
-	require.ErrorContains(t, checkCertificateCutoff(command), "new certificates")
+	require.ErrorContains(t, checkCertificateCutoff(controller.NewCatalog(), command), "new certificates")
 	command.Caller = &controller.Caller{CertificateStart: cutoff} // issued by a host with a fast clock
-	require.NoError(t, checkCertificateCutoff(command))
+	require.NoError(t, checkCertificateCutoff(controller.NewCatalog(), command))
 }

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -19,6 +20,7 @@ import (
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
+	"pacelog/internal/ids"
 )
 
 // OpenAPI describes the admin endpoints, as a complete OpenAPI document in YAML.
@@ -111,9 +113,12 @@ func (h jsonHandler[Body, Response]) ServeHTTP(writer http.ResponseWriter, reque
 		err = decodeBody(writer, request, &body)
 	}
 	if err == nil {
+		err = cmp.Or(auth.GetPermit(request.Context()).Check(), checkBackupRight(request)) // the body may have taken long
+	}
+	if err == nil {
 		response, err = h(versioned, &body)
 	}
-	auditRequest(request, &body, err)
+	auditRequest(request, &body, response, err)
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")
@@ -132,6 +137,9 @@ func (h jsonHandler[Body, Response]) ServeHTTP(writer http.ResponseWriter, reque
 		if apiError.StatusCode == http.StatusServiceUnavailable {
 			writer.Header().Set("Retry-After", "1")
 		}
+		if isOutdatedConnection(err) {
+			writer.Header().Set("Connection", "close")
+		}
 		writer.WriteHeader(apiError.StatusCode)
 		_ = json.NewEncoder(&encoded).Encode(apiError) // only strings
 	}
@@ -148,6 +156,16 @@ func checkRight(request *http.Request) error {
 		return newError(codeForbidden, "the request needs the admin right on the empty prefix")
 	}
 	return newError(codeForbidden, "the request needs the admin right on topic %.260q", topic)
+}
+
+// checkBackupRight keeps an operator from reading, through a backup, a topic that an ACL denies.
+func checkBackupRight(request *http.Request) error {
+	id, err := strconv.ParseUint(request.PathValue("id"), 10, 63)
+	if principal := auth.GetPrincipal(request.Context()); err == nil && strings.HasPrefix(request.URL.Path, api.PathPrefix+"/backup/") &&
+		principal.IsGroupDenied(controller.Consume, ids.Group(id)) {
+		return newError(codeForbidden, "user %q is denied the consume right on the topic of group %d; make the backup with the admin certificate", principal.Name, id)
+	}
+	return nil
 }
 
 // queryParameters holds the parameters of each route that has any.

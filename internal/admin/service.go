@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,14 +113,19 @@ func (s *Service) execute(ctx context.Context, command controller.Command) (*con
 	if principal := auth.GetPrincipal(ctx); principal != nil {
 		command.Caller = principal.GetCaller()
 	}
-	if err := checkCertificateCutoff(&command); err != nil {
+	if err := checkCertificateCutoff(s.node.GetCatalog(), &command); err != nil {
 		return nil, err
 	}
-	command.Version = getExpectedVersion(ctx)
-	command.KeepsRecords = command.Version == nil
-	command.IsAbandoned = func() bool { return ctx.Err() != nil }
+	if command.Version = cmp.Or(command.Version, getExpectedVersion(ctx)); command.Version == nil {
+		command.KeepsRecords = true
+		command.Connection, _ = ctx.Value(connectionVersionKey{}).(*controller.ConnectionVersion)
+	}
+	command.IsAbandoned = func() bool { return ctx.Err() != nil || auth.GetPermit(ctx).Check() != nil }
 	err := awaitError(ctx, func(done func(error)) { s.node.Execute(command, commandTimeout, done) })
 	if errors.Is(err, node.ErrUnavailable) {
+		if refusal := auth.GetPermit(ctx).Check(); refusal != nil {
+			return nil, refusal
+		}
 		return nil, newError(api.CodeUnavailable, "node %d: %v; nothing was changed", s.node.GetID(), err)
 	}
 	return s.node.GetCatalog(), err

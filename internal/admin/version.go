@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 
@@ -17,6 +18,19 @@ type (
 	expectedVersionKey struct{}
 	responseHeaderKey  struct{}
 )
+
+type connectionVersionKey struct{}
+
+// WithConnectionVersion returns a context whose changes without an If-Match header are checked against connection.
+func WithConnectionVersion(ctx context.Context, connection *controller.ConnectionVersion) context.Context {
+	return context.WithValue(ctx, connectionVersionKey{}, connection)
+}
+
+// isOutdatedConnection reports a refusal after which the connection must close, because more delayed requests may follow.
+func isOutdatedConnection(err error) bool {
+	refusal, isRefusal := errors.AsType[*controller.Error](err)
+	return isRefusal && refusal.Code == controller.CodeOutdatedConnection
+}
 
 // attachVersion prepares request for getExpectedVersion and labelCatalog.
 func attachVersion(writer http.ResponseWriter, request *http.Request) (*http.Request, error) {

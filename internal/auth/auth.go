@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/ids"
 )
 
 // Right is what an ACL grants.
@@ -35,7 +36,7 @@ type Principal struct {
 	// NameOwner replaces Owner for named producers. It differs if an earlier user of this name was revoked.
 	NameOwner uint64
 
-	// Expiry ends a user's login by certificate or token. It is otherwise zero.
+	// Expiry ends a login by certificate or token. It is otherwise zero.
 	Expiry time.Time
 
 	// getCatalog is nil if the principal has every right.
@@ -45,6 +46,9 @@ type Principal struct {
 	// isCertificateRevoked is nil unless an admin certificate was presented.
 	isCertificateRevoked func() bool
 	certificateStart     time.Time
+	// isIssuerWithdrawn reports that the node no longer trusts the certificate's authority, or the token's key. It is nil
+	// for a password.
+	isIssuerWithdrawn func() bool
 }
 
 // Anonymous is every caller while authentication is off. It has every right.
@@ -58,6 +62,22 @@ func (p *Principal) IsAllowed(right Right, topic string) bool {
 // HasRight reports whether the principal has right on a resource. The cluster's name is "".
 func (p *Principal) HasRight(right Right, resourceType controller.ResourceType, name string) bool {
 	return p.getCatalog == nil || p.getCatalog().HasRight(p.Name, right, resourceType, name)
+}
+
+// IsDenied reports whether an ACL withholds right on a resource from the principal.
+func (p *Principal) IsDenied(right Right, resourceType controller.ResourceType, name string) bool {
+	return p.getCatalog != nil && p.getCatalog().IsDenied(p.Name, right, resourceType, name)
+}
+
+// IsListed reports whether the principal sees a resource in a listing of the whole cluster. Nobody sees a hidden topic.
+func (p *Principal) IsListed(resourceType controller.ResourceType, name string) bool {
+	isHidden := resourceType == controller.TopicResource && controller.IsHiddenName(name)
+	return !isHidden && (p.getCatalog == nil || p.getCatalog().IsListed(p.Name, resourceType, name))
+}
+
+// IsGroupDenied reports whether an ACL withholds right on the topic of a group from the principal.
+func (p *Principal) IsGroupDenied(right Right, group ids.Group) bool {
+	return p.getCatalog != nil && p.getCatalog().IsGroupDenied(p.Name, right, group)
 }
 
 // CanUseConsumerGroup reports whether the principal has the consume right on a consumer group.
@@ -82,25 +102,36 @@ func (p *Principal) IsOperator() bool { return p.IsAllowed(Admin, "") }
 // String returns the name, which keeps the credentials out of formatted output.
 func (p *Principal) String() string { return p.Name }
 
-// IsRevoked reports whether the user was removed or got other credentials after logging in, the admin
-// certificate was revoked, or the login has expired.
+// IsRevoked reports whether the user was removed or got other credentials after logging in, the admin certificate was
+// revoked, the login has expired, or its authority or signing key was withdrawn. It does not block.
 func (p *Principal) IsRevoked() bool {
-	if p.isCertificateRevoked != nil {
-		return p.isCertificateRevoked()
-	}
-	return p.getCatalog != nil && p.getCatalog().GetCredentialVersion(p.Name) != p.credentialVersion ||
-		!p.Expiry.IsZero() && !time.Now().Before(p.Expiry)
+	return p.isWithdrawn() || !p.Expiry.IsZero() && !time.Now().Before(p.Expiry)
 }
 
-// GetCaller identifies the principal to the metadata leader. It returns nil while authentication is off.
-func (p *Principal) GetCaller() *controller.Caller {
+// isWithdrawn is IsRevoked without the expiry.
+func (p *Principal) isWithdrawn() bool {
+	return p.getCatalog != nil && p.getCatalog().GetCredentialVersion(p.Name) != p.credentialVersion ||
+		p.isCertificateRevoked != nil && p.isCertificateRevoked() || p.isIssuerWithdrawn != nil && p.isIssuerWithdrawn()
+}
+
+// isReusable reports whether a new login with the same credentials would equal a cached one. A user who was revoked and
+// created again may have the same credentials, but has another NameOwner.
+func (p *Principal) isReusable() bool {
+	return !p.IsRevoked() && !p.getCatalog().IsOwnerRevoked(p.NameOwner)
+}
+
+// GetCaller identifies the principal to another node. It returns nil while authentication is off.
+func (p *Principal) GetCaller() (caller *controller.Caller) {
 	switch {
 	case p.isCertificateRevoked != nil:
-		return &controller.Caller{CertificateStart: p.certificateStart}
+		caller = &controller.Caller{CertificateStart: p.certificateStart}
 	case p.getCatalog != nil:
-		return controller.NewUserCaller(p.Name, p.credentialVersion)
+		caller = controller.NewUserCaller(p.Name, p.credentialVersion)
+	default:
+		return nil
 	}
-	return nil
+	caller.Expiry = p.Expiry
+	return caller
 }
 
 type principalKey struct{}

@@ -6,7 +6,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/go-jose/go-jose/v4"
 
 	"pacelog/internal/controller"
 )
@@ -68,7 +71,7 @@ func (a *Authenticator) newUserPrincipal(catalog *controller.Catalog, name strin
 
 // findExternalUser logs in the user for whom a verified certificate or token vouches until expiry. The user must exist,
 // so that a revocation ends these logins too.
-func (a *Authenticator) findExternalUser(name string, expiry time.Time, credentialKind string) (*Principal, error) {
+func (a *Authenticator) findExternalUser(name string, expiry time.Time, isIssuerWithdrawn func() bool, credentialKind string) (*Principal, error) {
 	switch catalog := a.getCatalog(); {
 	case len(catalog.Nodes) == 0:
 		return nil, ErrBusy
@@ -78,7 +81,7 @@ func (a *Authenticator) findExternalUser(name string, expiry time.Time, credenti
 		return nil, newLoginError("the %s is valid, but user %.140q does not exist; see pacelog user register", credentialKind, name)
 	default:
 		principal := a.newUserPrincipal(catalog, name)
-		principal.Expiry = expiry
+		principal.Expiry, principal.isIssuerWithdrawn = expiry, isIssuerWithdrawn
 		return principal, nil
 	}
 }
@@ -88,8 +91,8 @@ func (a *Authenticator) computePasswordDigest(password string) [sha256.Size]byte
 	return sha256.Sum256(append(append(buffer[:0], a.secret[:]...), password...))
 }
 
-// WatchRevocation calls onRevoked, on a new goroutine, once principal's user is revoked or its password
-// is rotated. The returned function ends the watch. Run must be running.
+// WatchRevocation calls onRevoked, on a new goroutine, once principal's credentials are withdrawn. It ignores
+// the expiry, because an idle Kafka client renews its token later. The returned function ends the watch. Run must be running.
 func (a *Authenticator) WatchRevocation(principal *Principal, onRevoked func()) (stop func()) {
 	entry := &watch{principal, onRevoked}
 	a.watchMutex.Lock()
@@ -104,7 +107,7 @@ func (a *Authenticator) WatchRevocation(principal *Principal, onRevoked func()) 
 }
 
 func (a *Authenticator) notifyIfRevoked(entry *watch) {
-	if entry.principal.IsRevoked() {
+	if entry.principal.isWithdrawn() {
 		delete(a.watches, entry)
 		go entry.onRevoked()
 	}
@@ -112,11 +115,13 @@ func (a *Authenticator) notifyIfRevoked(entry *watch) {
 
 // Run notifies the watches until ctx ends. The channel of watchChanges must close when the catalog changes.
 func (a *Authenticator) Run(ctx context.Context, watchChanges func() (uint64, <-chan struct{})) {
-	var checkedCatalog *controller.Catalog
+	reloads := time.NewTicker(reloadInterval)
+	defer reloads.Stop()
+	var checked trustState
 	for {
 		_, changed := watchChanges()
-		if catalog := a.getCatalog(); catalog != checkedCatalog {
-			checkedCatalog = catalog
+		if current := a.getTrustState(); current != checked {
+			checked = current
 			a.watchMutex.Lock()
 			for entry := range a.watches {
 				a.notifyIfRevoked(entry)
@@ -125,8 +130,45 @@ func (a *Authenticator) Run(ctx context.Context, watchChanges func() (uint64, <-
 		}
 		select {
 		case <-changed:
+		case <-reloads.C:
+			if a.certificates != nil { // Open connections cause no handshake. A hung disk must not delay the watches.
+				go a.certificates.refreshMaterial()
+			}
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// trustState holds all that Principal.isWithdrawn reads.
+type trustState struct {
+	catalog  *controller.Catalog
+	material *keyMaterial
+	keys     *[]jose.JSONWebKey
+}
+
+func (a *Authenticator) getTrustState() trustState {
+	state := trustState{catalog: a.getCatalog()}
+	if a.certificates != nil {
+		state.material = a.certificates.current.Load()
+	}
+	if a.tokens != nil {
+		state.keys = a.tokens.keys.Load()
+	}
+	return state
+}
+
+// newIssuerCheck returns a Principal.isIssuerWithdrawn. It calls hasIssuer once for each new value of trusted.
+func newIssuerCheck[Issuers any](trusted *atomic.Pointer[Issuers], hasIssuer func(*Issuers) bool) func() bool {
+	var accepted atomic.Pointer[Issuers]
+	return func() bool {
+		current := trusted.Load()
+		if current != accepted.Load() {
+			if !hasIssuer(current) {
+				return true
+			}
+			accepted.Store(current)
+		}
+		return false
 	}
 }

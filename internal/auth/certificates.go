@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -17,7 +18,7 @@ import (
 const reloadInterval = time.Second
 
 // Certificates is a node's certificate, key and trusted authorities. Handshakes use the files' current
-// content; established connections are not affected by a change.
+// content. A change ends the logins of a removed authority, but no connection between nodes.
 type Certificates struct {
 	directory string
 	logger    *slog.Logger
@@ -138,10 +139,16 @@ func (c *Certificates) reloadMaterial() {
 		return
 	}
 	c.lastFailure = ""
-	previous, leaf := c.current.Swap(material), material.certificate.Leaf
-	if !leaf.Equal(previous.certificate.Leaf) || !material.clientAuthorities.Equal(previous.clientAuthorities) {
+	if !material.isEqual(c.current.Load()) {
+		c.current.Store(material)
 		c.logger.Info("reloaded certificates", "directory", c.directory, "expiry", material.expiry)
 	}
+}
+
+func (m *keyMaterial) isEqual(other *keyMaterial) bool {
+	return slices.EqualFunc(m.certificate.Certificate, other.certificate.Certificate, bytes.Equal) && m.expiry.Equal(other.expiry) &&
+		slices.EqualFunc(m.clusterRoots, other.clusterRoots, (*x509.Certificate).Equal) &&
+		slices.EqualFunc(m.clientRoots, other.clientRoots, (*x509.Certificate).Equal)
 }
 
 func loadNodeMaterial(directory string) (*keyMaterial, error) {
@@ -209,6 +216,9 @@ func ComputeExpiry(paths [][]*x509.Certificate) (expiry time.Time) {
 	}
 	return expiry
 }
+
+// IsAdminCertificate reports whether certificate has the administrator's role. It does not verify the certificate.
+func IsAdminCertificate(certificate *x509.Certificate) bool { return hasRole(certificate, adminRole) }
 
 func hasRole(certificate *x509.Certificate, role string) bool {
 	return slices.Contains(certificate.Subject.OrganizationalUnit, role)

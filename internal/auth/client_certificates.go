@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"slices"
+	"time"
 
 	"pacelog/internal/controller"
 )
@@ -44,7 +45,7 @@ func (a *Authenticator) CheckCertificate(state *tls.ConnectionState) (*Principal
 	}
 	certificate := state.VerifiedChains[0][0]
 	if a.HasAdminCertificate(state) {
-		return a.checkAdminCertificate(certificate)
+		return a.checkAdminCertificate(state)
 	}
 	var chains [][]*x509.Certificate
 	if a.certificates != nil && !hasRole(certificate, nodeRole) {
@@ -53,17 +54,36 @@ func (a *Authenticator) CheckCertificate(state *tls.ConnectionState) (*Principal
 	if len(chains) == 0 {
 		return nil, newLoginError("certificate %.200q is neither an admin certificate nor a user's from an authority in %s", certificate.Subject, clientAuthorityFile)
 	}
-	return a.findExternalUser(certificate.Subject.CommonName, ComputeExpiry(chains), "certificate")
+	isWithdrawn := a.newAuthorityCheck(chains, func(material *keyMaterial) []*x509.Certificate { return material.clientRoots })
+	return a.findExternalUser(certificate.Subject.CommonName, ComputeExpiry(chains), isWithdrawn, "certificate")
 }
 
-func (a *Authenticator) checkAdminCertificate(certificate *x509.Certificate) (*Principal, error) {
+// newAuthorityCheck returns the Principal.isIssuerWithdrawn of a certificate with the verified chains.
+func (a *Authenticator) newAuthorityCheck(chains [][]*x509.Certificate, getRoots func(*keyMaterial) []*x509.Certificate) func() bool {
+	if a.certificates == nil {
+		return nil
+	}
+	return newIssuerCheck(&a.certificates.current, func(material *keyMaterial) bool {
+		return slices.ContainsFunc(chains, func(chain []*x509.Certificate) bool {
+			return slices.ContainsFunc(getRoots(material), chain[len(chain)-1].Equal)
+		})
+	})
+}
+
+func (a *Authenticator) checkAdminCertificate(state *tls.ConnectionState) (*Principal, error) {
+	certificate := state.VerifiedChains[0][0]
 	name := "certificate:" + certificate.Subject.CommonName // no user name has a colon
 	owner := controller.ComputeOwner(name)
 	principal := &Principal{Name: name, Owner: owner, NameOwner: owner, certificateStart: certificate.NotBefore, isCertificateRevoked: func() bool {
 		return certificate.NotBefore.Before(a.getCatalog().Settings.AdminCertificateCutoff)
 	}}
-	if principal.IsRevoked() {
+	principal.Expiry = ComputeExpiry(state.VerifiedChains)
+	principal.isIssuerWithdrawn = a.newAuthorityCheck(state.VerifiedChains, func(material *keyMaterial) []*x509.Certificate { return material.clusterRoots })
+	switch {
+	case principal.isWithdrawn():
 		return nil, newLoginError("the admin certificate is revoked")
+	case principal.IsRevoked():
+		return nil, newLoginError("the admin certificate expired at %s", principal.Expiry.UTC().Format(time.RFC3339))
 	}
 	return principal, nil
 }

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"crypto"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -54,6 +55,9 @@ func NewTokenVerifier(config TokenConfig, logger *slog.Logger) (*TokenVerifier, 
 	verifier.lastLoad.Store(&keyLoad{})
 	if !verifier.isURL() {
 		keys, err := verifier.loadKeys()
+		if err == nil && len(keys) == 0 {
+			err = verifier.newNoKeyError()
+		}
 		if err != nil {
 			return nil, fmt.Errorf("--oauth-jwks: %w", err)
 		}
@@ -85,8 +89,28 @@ func (s *keySet) Run(ctx context.Context) {
 	}
 }
 
-// GetFailure returns why the latest load of the keys failed, or nil.
-func (s *keySet) GetFailure() error { return s.lastLoad.Load().err }
+// GetFailure returns why the latest load of the keys failed or found none, or nil.
+func (s *keySet) GetFailure() error {
+	err := s.lastLoad.Load().err
+	if keys := s.keys.Load(); err == nil && keys != nil && len(*keys) == 0 {
+		return s.newNoKeyError()
+	}
+	return err
+}
+
+func (s *keySet) newNoKeyError() error {
+	return fmt.Errorf(`%s has no public signing key in its member "keys"; give the issuer's jwks_uri, or a copy of that document`, s.source)
+}
+
+// newKeyCheck returns the Principal.isIssuerWithdrawn of a token that signer has verified.
+func (s *keySet) newKeyCheck(signer jose.JSONWebKey) func() bool {
+	return newIssuerCheck(&s.keys, func(keys *[]jose.JSONWebKey) bool {
+		return slices.ContainsFunc(*keys, func(key jose.JSONWebKey) bool {
+			public, isComparable := key.Key.(interface{ Equal(crypto.PublicKey) bool })
+			return isComparable && public.Equal(signer.Key)
+		})
+	})
+}
 
 // findKeys returns the keys that may have signed a token with keyID, which may be empty.
 func (s *keySet) findKeys(ctx context.Context, keyID string) ([]jose.JSONWebKey, error) {
@@ -118,7 +142,9 @@ func (s *keySet) refreshKeys(ctx context.Context) error {
 		}
 		keys, err := s.loadKeys()
 		if err == nil {
-			s.keys.Store(&keys)
+			if replaced := s.keys.Swap(&keys); len(keys) == 0 && (replaced == nil || len(*replaced) > 0) {
+				s.logger.Warn("the token issuer publishes no signing key, so every token is refused", "source", s.source)
+			}
 		} else if previous.err == nil {
 			s.logger.Warn("cannot load the token issuer's keys; any previous ones stay in use", "error", err)
 		}
@@ -133,7 +159,8 @@ func (s *keySet) refreshKeys(ctx context.Context) error {
 	}
 }
 
-// loadKeys skips the keys that are not for signatures, or of a type that the library lacks, as RFC 7517 asks.
+// loadKeys skips the keys that are not for signatures, or of a type that the library lacks, as RFC 7517 asks. A set
+// without any other key is valid: the issuer has withdrawn them all.
 func (s *keySet) loadKeys() (keys []jose.JSONWebKey, _ error) {
 	readSource := readTextFile
 	if s.isURL() {
@@ -155,8 +182,8 @@ func (s *keySet) loadKeys() (keys []jose.JSONWebKey, _ error) {
 			keys = append(keys, key)
 		}
 	}
-	if len(keys) == 0 {
-		return nil, fmt.Errorf(`%s has no public signing key in its member "keys"; give the issuer's jwks_uri, or a copy of that document`, s.source)
+	if set.Keys == nil { // another document, such as an error
+		return nil, s.newNoKeyError()
 	}
 	return keys, nil
 }

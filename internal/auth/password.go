@@ -77,7 +77,7 @@ func (c *passwordChecker) findCached(name string, digest [sha256.Size]byte) *Pri
 	c.mutex.RLock()
 	entry, isCached := c.cache[name]
 	c.mutex.RUnlock()
-	if !isCached || subtle.ConstantTimeCompare(entry.digest[:], digest[:]) != 1 || entry.principal.IsRevoked() {
+	if !isCached || subtle.ConstantTimeCompare(entry.digest[:], digest[:]) != 1 || !entry.principal.isReusable() {
 		return nil
 	}
 	return entry.principal

@@ -43,17 +43,12 @@ type TokenVerifier struct {
 // tokenCache spares HTTP, which sends the token with every request, a signature check of about 50 µs.
 type tokenCache struct {
 	mutex   sync.RWMutex
-	entries map[[sha256.Size]byte]cachedToken
-}
-
-type cachedToken struct {
-	principal *Principal
-	keys      *[]jose.JSONWebKey // that verified it; a key may have been withdrawn from later ones
+	entries map[[sha256.Size]byte]*Principal
 }
 
 // UseTokens turns on logins by token. It must precede the first login.
 func (a *Authenticator) UseTokens(verifier *TokenVerifier) {
-	a.tokens, a.tokenCache.entries = verifier, map[[sha256.Size]byte]cachedToken{}
+	a.tokens, a.tokenCache.entries = verifier, map[[sha256.Size]byte]*Principal{}
 }
 
 // CheckToken logs in the user whom a token names, until it expires. The error is that of ctx, or wraps
@@ -62,52 +57,52 @@ func (a *Authenticator) CheckToken(ctx context.Context, token string) (*Principa
 	if a.tokens == nil {
 		return nil, newLoginError("this node accepts no tokens, because it has no --oauth-jwks")
 	}
-	digest, keys := a.computePasswordDigest(token), a.tokens.keys.Load()
+	digest := a.computePasswordDigest(token)
 	a.tokenCache.mutex.RLock()
 	cached := a.tokenCache.entries[digest]
 	a.tokenCache.mutex.RUnlock()
-	if cached.principal != nil && cached.keys == keys && !cached.principal.IsRevoked() {
-		return cached.principal, nil
+	if cached != nil && cached.isReusable() {
+		return cached, nil
 	}
-	name, expiry, err := a.verifyToken(ctx, token)
-	if err != nil {
-		return nil, err
-	}
-	principal, err := a.findExternalUser(name, expiry, "token")
+	principal, err := a.verifyToken(ctx, token)
 	if err == nil {
 		a.tokenCache.mutex.Lock()
 		defer a.tokenCache.mutex.Unlock()
 		evictIfFull(a.tokenCache.entries, maxCachedTokens)
-		a.tokenCache.entries[digest] = cachedToken{principal, keys}
+		a.tokenCache.entries[digest] = principal
 	}
 	return principal, err
 }
 
 // verifyToken drops the library's errors, because they can quote the token.
-func (a *Authenticator) verifyToken(ctx context.Context, token string) (name string, expiry time.Time, _ error) {
+func (a *Authenticator) verifyToken(ctx context.Context, token string) (*Principal, error) {
 	if len(token) > maxTokenBytes {
-		return "", expiry, newLoginError("the token has %d bytes, above the limit of %d", len(token), maxTokenBytes)
+		return nil, newLoginError("the token has %d bytes, above the limit of %d", len(token), maxTokenBytes)
 	}
 	parsed, err := jwt.ParseSigned(token, signatureAlgorithms)
 	if err != nil {
-		return "", expiry, newLoginError("the token is not a JSON Web Token with an RSA, ECDSA or EdDSA signature")
+		return nil, newLoginError("the token is not a JSON Web Token with an RSA, ECDSA or EdDSA signature")
 	}
 	keys, err := a.tokens.findKeys(ctx, parsed.Headers[0].KeyID)
 	if err == nil {
 		err = a.passwords.waitForCore(ctx)
 	}
 	if err != nil {
-		return "", expiry, err
+		return nil, err
 	}
 	defer ReleaseCore()
 	for _, key := range keys {
 		var claims jwt.Claims
 		var members map[string]any
 		if (key.Algorithm == "" || key.Algorithm == parsed.Headers[0].Algorithm) && parsed.Claims(key.Key, &claims, &members) == nil {
-			return a.tokens.checkClaims(&claims, members)
+			name, expiry, err := a.tokens.checkClaims(&claims, members)
+			if err != nil {
+				return nil, err
+			}
+			return a.findExternalUser(name, expiry, a.tokens.newKeyCheck(key), "token")
 		}
 	}
-	return "", expiry, newLoginError("no key of the issuer has signed the token, or its claims are malformed")
+	return nil, newLoginError("no key of the issuer has signed the token, or its claims are malformed")
 }
 
 func (v *TokenVerifier) checkClaims(claims *jwt.Claims, members map[string]any) (name string, expiry time.Time, _ error) {

@@ -12,6 +12,16 @@ type Caller struct {
 	CredentialDigest string `json:"credential_digest,omitempty"`
 	// CertificateStart is the NotBefore of an admin certificate.
 	CertificateStart time.Time `json:"certificate_start,omitzero"`
+	// Expiry ends a login by certificate or token.
+	Expiry time.Time `json:"expiry,omitzero"`
+}
+
+// CheckExpiry refuses a caller whose login has expired. c may be nil.
+func (c *Caller) CheckExpiry(now time.Time) *Error {
+	if c != nil && !c.Expiry.IsZero() && !now.Before(c.Expiry) {
+		return newError(CodeForbidden, "the login expired at %s", c.Expiry.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 // NewUserCaller takes the result of GetCredentialVersion at the login.
@@ -43,8 +53,12 @@ func (c *Command) getRequiredRight() (_ Right, topic string) {
 
 // AuthorizeCommand refuses a command whose caller is revoked, or lacks the right that it needs.
 func (c *Catalog) AuthorizeCommand(command *Command) *Error {
-	caller := command.Caller
 	right, topic := command.getRequiredRight()
+	return c.AuthorizeCaller(command.Caller, right, topic)
+}
+
+// AuthorizeCaller refuses a caller who is revoked, or lacks right on a topic or, for "", on the cluster. caller may be nil.
+func (c *Catalog) AuthorizeCaller(caller *Caller, right Right, topic string) *Error {
 	switch {
 	case caller == nil:
 	case caller.User == "":

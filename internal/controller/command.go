@@ -50,6 +50,8 @@ type Command struct {
 	Version *Version `json:"version,omitempty"`
 	// KeepsRecords refuses the command if it can delete records. The front ends set it on a command without a Version.
 	KeepsRecords bool `json:"keeps_records,omitempty"`
+	// Connection, if set, refuses the command if it may have been sent before another connection's revocation.
+	Connection *ConnectionVersion `json:"-"`
 	// HandleVersion, if set, gets the entities' next version before the result of a command that had a current one.
 	HandleVersion func(Version) `json:"-"`
 	// IsAbandoned, if set, reports without blocking that the client has gone. No attempt starts after that.

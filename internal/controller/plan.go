@@ -1,10 +1,17 @@
 package controller
 
-import "pacelog/internal/batch"
+import (
+	"time"
+
+	"pacelog/internal/batch"
+)
 
 // Plan validates command and returns its records, which are appended as one atomic batch of at most
 // 32 MiB. It returns no records if nothing would change. It runs off the loop.
 func Plan(catalog *Catalog, view View, command Command) ([]batch.Record, *Error) {
+	if refusal := command.Caller.CheckExpiry(time.UnixMilli(view.EarliestTimeMillis)); refusal != nil {
+		return nil, refusal
+	}
 	records, err := planCommand(catalog, view, command)
 	if err != nil || command.ValidateOnly {
 		return nil, err
@@ -39,11 +46,14 @@ func planCommand(catalog *Catalog, view View, command Command) ([]batch.Record, 
 	case command.RecordRecovery != nil:
 		return planRecordRecovery(catalog, command.RecordRecovery)
 	case command.AlterSettings != nil:
+		if refusal := catalog.CheckCutoffChange(command.AlterSettings); refusal != nil {
+			return nil, refusal
+		}
 		return planAlterSettings(catalog, command.AlterSettings)
 	case command.FinalizeUpgrade != nil:
 		return planFinalizeUpgrade(catalog, view, *command.FinalizeUpgrade)
 	case command.Restore != nil:
-		return planRestoreStep(catalog, view, command.Restore)
+		return planRestoreAccess(catalog, view, command.Restore, command.Caller)
 	case command.PutUsers != nil:
 		return planPutUsers(catalog, command.PutUsers)
 	case command.DeleteUser != nil:

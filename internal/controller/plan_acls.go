@@ -12,11 +12,14 @@ import (
 // maxResourceNameBytes is the coordinators' limit on consumer group IDs and transactional IDs.
 const maxResourceNameBytes = 255
 
-// ChangeACLs adds or removes typed ACLs atomically, with the semantics of Kafka's requests: an ACL for an unknown name
+// ChangeACLs adds or removes typed ACLs atomically, with the semantics of Kafka's requests: a grant for an unknown name
 // registers that user, and the removal of an absent ACL is no error.
 type ChangeACLs struct {
 	ACLs      []ACL `json:"acls"`
 	IsRemoval bool  `json:"is_removal,omitempty"`
+	// FilteredUsers and FiltersAllUsers say whose ACLs a removal has searched. It outdates their versions even without a match.
+	FilteredUsers   []string `json:"filtered_users,omitempty"`
+	FiltersAllUsers bool     `json:"filters_all_users,omitempty"`
 }
 
 // CheckACL refuses an ACL that is invalid, or needs a newer cluster version. The node that receives a command must call
@@ -64,6 +67,15 @@ func planAddACL(catalog *Catalog, acl ACL) ([]batch.Record, *Error) {
 		return nil, newError(CodeNotFound, "user %q does not exist", acl.User)
 	}
 	return planACLAdditions(catalog, []ACL{acl})
+}
+
+// checkDeniedUser refuses a denial for a user who does not exist while release 0.5.0 may have to restore it, which it
+// cannot. Registering that user instead would admit the name's tokens and certificates.
+func (c *Catalog) checkDeniedUser(acl ACL) *Error {
+	if !acl.IsDenied || acl.hasUserPrefix() || c.users[acl.User] != "" {
+		return nil
+	}
+	return c.CheckClusterVersion(version.Cluster6, fmt.Sprintf("a denial for user %q, who does not exist,", acl.User))
 }
 
 // planACLAdditions returns the records of the valid ACLs that catalog lacks.
@@ -118,8 +130,13 @@ func planChangeACLs(catalog *Catalog, command *ChangeACLs) ([]batch.Record, *Err
 		if err := catalog.CheckACL(acl); err != nil {
 			return nil, err
 		}
-		if !acl.hasUserPrefix() && !isListed[acl.User] {
+		if !acl.IsDenied && !acl.hasUserPrefix() && !isListed[acl.User] {
 			isListed[acl.User], registration.Users = true, append(registration.Users, User{Name: acl.User})
+		}
+	}
+	for _, acl := range command.ACLs {
+		if err := catalog.checkDeniedUser(acl); err != nil && !isListed[acl.User] {
+			return nil, err
 		}
 	}
 	users, err := planPutUsers(catalog, registration)

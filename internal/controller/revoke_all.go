@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"pacelog/internal/batch"
@@ -9,6 +10,15 @@ import (
 // HasCredentials reports whether anything but the admin certificate of caller, or a newer one, gives access.
 func (c *Catalog) HasCredentials(caller *Caller) bool {
 	return len(c.users)+len(c.exactACLs)+len(c.prefixACLs) > 0 || caller != nil && c.Settings.AdminCertificateCutoff.Before(caller.CertificateStart)
+}
+
+// CountCredentials returns the number of users and ACLs.
+func (c *Catalog) CountCredentials() int {
+	count := len(c.users) + len(c.prefixACLs)
+	for _, acls := range c.exactACLs {
+		count += len(acls)
+	}
+	return count
 }
 
 func planRevokeAll(catalog *Catalog, caller *Caller) ([]batch.Record, *Error) {
@@ -34,6 +44,8 @@ func PlanReset(catalog *Catalog, cutoff string, generation uint64) ([]batch.Reco
 	}
 	var deletions []batch.Record
 	acls := catalog.GetACLs()
+	// No step may leave a grant without its denial.
+	slices.SortStableFunc(acls, func(a, b ACL) int { return toInt(a.IsDenied) - toInt(b.IsDenied) })
 	for _, acl := range acls[:min(len(acls), MaxUsersPerCommand)] {
 		deletions = append(deletions, newACLRecord(acl, nil))
 	}

@@ -3,6 +3,8 @@ package controller
 import (
 	"slices"
 	"strings"
+
+	"pacelog/internal/ids"
 )
 
 // Right is what an ACL grants or denies. Each is one of Kafka's ACL operations.
@@ -77,30 +79,66 @@ func (c *Catalog) visitACLs(user string, visit func(*ACL) bool) {
 	}
 }
 
-// HasRight reports whether an ACL gives user the right on a resource, and none denies it. The cluster's name is "".
-func (c *Catalog) HasRight(user string, right Right, resourceType ResourceType, name string) (isAllowed bool) {
+// HasRight reports whether no ACL denies user the right on a resource, and a grant gives it. A grant of a right that is
+// denied gives nothing, not even the rights that it implies. The cluster's name is "".
+func (c *Catalog) HasRight(user string, right Right, resourceType ResourceType, name string) bool {
+	var isGranted, isDenied bool
+	var implying []Right // the granted rights that imply right
 	c.visitACLs(user, func(acl *ACL) bool {
-		// As in Kafka, the right to create on the cluster covers every topic.
-		createsAnyTopic := right == Create && acl.Resource.Type == ClusterResource && !acl.IsDenied
 		switch {
-		case !acl.coversName(resourceType, name) && !createsAnyTopic:
-		case !acl.IsDenied:
-			isAllowed = isAllowed || acl.Right.isGranting(right, resourceType)
-		case acl.Right.isDenying(right):
-			isAllowed = false
-			return false
+		case !acl.coversName(resourceType, name):
+		case acl.IsDenied:
+			isDenied = acl.Right.isDenying(right)
+		case acl.Right == right || acl.Right == Admin:
+			isGranted = true
+		case acl.Right.isGranting(right, resourceType) && !slices.Contains(implying, acl.Right):
+			implying = append(implying, acl.Right)
 		}
-		return true
+		return !isDenied
 	})
-	return isAllowed
+	if isDenied || isGranted {
+		return !isDenied
+	}
+	if right == Create && resourceType == TopicResource { // As in Kafka, that right on the cluster covers every topic.
+		return c.HasRight(user, Create, ClusterResource, "")
+	}
+	return slices.ContainsFunc(implying, func(granted Right) bool { return !c.IsDenied(user, granted, resourceType, name) })
+}
+
+// IsDenied reports whether an ACL withholds the right on a resource from user.
+func (c *Catalog) IsDenied(user string, right Right, resourceType ResourceType, name string) (isDenied bool) {
+	c.visitACLs(user, func(acl *ACL) bool {
+		isDenied = acl.IsDenied && acl.coversName(resourceType, name) && acl.Right.isDenying(right)
+		return !isDenied
+	})
+	return isDenied
+}
+
+// IsGroupDenied is IsDenied on the topic of a group, hidden or not.
+func (c *Catalog) IsGroupDenied(user string, right Right, id ids.Group) bool {
+	group := c.Groups[id]
+	return group != nil && c.IsDenied(user, right, TopicResource, trimHiddenSuffix(group.Topic))
+}
+
+// IsListed reports whether user sees a resource in a listing of the whole cluster. As in Kafka, Describe on the cluster
+// suffices. It does not override a denial.
+func (c *Catalog) IsListed(user string, resourceType ResourceType, name string) bool {
+	return c.HasRight(user, Describe, resourceType, name) ||
+		c.HasRight(user, Describe, ClusterResource, "") && !c.IsDenied(user, Describe, resourceType, name)
 }
 
 // IsAllowed is HasRight on a topic, or on the cluster for "". A hidden topic has the ACLs of its public name.
 func (c *Catalog) IsAllowed(user string, right Right, topic string) bool {
+	resourceType, name := GetTopicResource(topic)
+	return c.HasRight(user, right, resourceType, name)
+}
+
+// GetTopicResource returns the resource whose ACLs decide IsAllowed.
+func GetTopicResource(topic string) (_ ResourceType, name string) {
 	if topic == "" {
-		return c.HasRight(user, right, ClusterResource, "")
+		return ClusterResource, ""
 	}
-	return c.HasRight(user, right, TopicResource, trimHiddenSuffix(topic))
+	return TopicResource, trimHiddenSuffix(topic)
 }
 
 // CanUseConsumerGroup reports whether user may join a consumer group. Its offsets also take Consume on their topics.
@@ -111,14 +149,25 @@ func (c *Catalog) CanUseConsumerGroup(user, groupID string) bool {
 // IsVisible reports whether user may describe a topic. For "", it reports whether user may see the names of all topics
 // in the metrics, which Describe on the cluster allows, and so does any ACL on everything.
 func (c *Catalog) IsVisible(user, topic string) bool {
-	return c.IsAllowed(user, Describe, topic) || topic == "" && (c.IsAllowed(user, Produce, "") || c.IsAllowed(user, Consume, ""))
+	return c.IsAllowed(user, Describe, topic) ||
+		topic == "" && (c.IsAllowed(user, Produce, "") || c.IsAllowed(user, Consume, "")) && !c.IsDenied(user, Describe, ClusterResource, "")
 }
 
-// HasRightOnAny reports whether an ACL gives user the right on some resource. Produce allows getting a producer ID.
+// HasRightOnAny reports whether user has the right on some resource. Produce allows getting a producer ID, and so does
+// IdempotentWrite.
 func (c *Catalog) HasRightOnAny(user string, right Right) (isAllowed bool) {
 	c.visitACLs(user, func(acl *ACL) bool {
-		isAllowed = !acl.IsDenied && (acl.Right == right || acl.Right == Admin || acl.Right == IdempotentWrite && right == Produce)
+		if acl.IsDenied || acl.Right != right && acl.Right != Admin {
+			return true
+		}
+		isAllowed = slices.ContainsFunc(acl.ListTypedParts(), func(part ACL) bool {
+			name := part.Resource.Name
+			if part.Resource.IsPrefix {
+				name += "*" // No ACL has this name, so only a denial of the whole prefix covers it.
+			}
+			return right.IsApplicable(part.Resource.Type) && c.HasRight(user, right, part.Resource.Type, name)
+		})
 		return !isAllowed
 	})
-	return isAllowed
+	return isAllowed || right == Produce && c.HasRight(user, IdempotentWrite, ClusterResource, "")
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 
@@ -13,6 +14,16 @@ import (
 
 // maxChangeCount bounds changeLog. A version from before that many changes counts as outdated for every entity.
 const maxChangeCount = 8192
+
+// allUsersEntity overlaps the entity of every user and user prefix, existing or not.
+const allUsersEntity = "users"
+
+// A command without an effect deletes an ACL without a right, which no catalog holds. These members of its key are
+// invalid in a real ACL.
+const (
+	allUsersMarker    = "~all"   // as User, names allUsersEntity
+	keepsAccessMarker = "~keeps" // as TopicPrefix, says that the command was no revocation
+)
 
 // Version is a position in the metadata log. It is current for an entity (a topic, a user with its grants, a node, or
 // the cluster settings) until a later record names that entity, whether or not the entity exists.
@@ -68,9 +79,13 @@ func (l *changeLog) addRecord(kind, name string, record *batch.Record) {
 	l.endOffset = record.Offset + 1
 	switch kind {
 	case kindACL:
-		var acl struct{ User string }
+		var acl ACL
 		_ = json.Unmarshal([]byte(name), &acl) // applyACL reports a malformed name
-		l.changes = append(l.changes, entityChange{kindUser + "/" + acl.User, record.Offset, false})
+		entity := getUserEntity(acl.User)
+		if acl.User == allUsersMarker {
+			entity = allUsersEntity
+		}
+		l.changes = append(l.changes, entityChange{entity, record.Offset, record.Value == nil && acl.TopicPrefix != keepsAccessMarker})
 	case kindTopic, kindUser, kindNode, kindSettings, kindQuota:
 		l.changes = append(l.changes, entityChange{kind + "/" + name, record.Offset, record.Value == nil})
 	case kindNextGroup:
@@ -86,16 +101,46 @@ func (l *changeLog) addRecord(kind, name string, record *batch.Record) {
 
 // mayNameSince reports whether a record that expected lacks may name, or with onlyDeletions delete, any of entities.
 func (l *changeLog) mayNameSince(expected, current Version, entities []string, onlyDeletions bool) bool {
-	if expected.Origin != current.Origin || expected.Generation != current.Generation || expected.Offset > current.Offset {
+	if !expected.IsInLogOf(current) || len(entities) > 0 && expected.Offset < l.startOffset {
 		return true
 	}
-	isNamed := map[string]bool{}
-	for index := len(l.changes) - 1; index >= 0 && l.changes[index].offset >= expected.Offset; index-- {
-		if change := l.changes[index]; change.isDeletion || !onlyDeletions {
-			isNamed[change.entity] = true
-		}
+	named := newEntitySet(entities)
+	return slices.ContainsFunc(l.listChangesFrom(expected.Offset), func(change entityChange) bool {
+		return (change.isDeletion || !onlyDeletions) && named.hasOverlap(change.entity)
+	})
+}
+
+// IsInLogOf reports whether v is a position in the log that ends at current.
+func (v Version) IsInLogOf(current Version) bool {
+	return v.Origin == current.Origin && v.Generation == current.Generation && v.Offset <= current.Offset
+}
+
+func (l *changeLog) listChangesFrom(offset int64) []entityChange {
+	return l.changes[sort.Search(len(l.changes), func(index int) bool { return l.changes[index].offset >= offset }):]
+}
+
+func getUserEntity(name string) string { return kindUser + "/" + name }
+
+func isUserEntity(entity string) bool {
+	return entity == allUsersEntity || strings.HasPrefix(entity, kindUser+"/")
+}
+
+type entitySet struct {
+	entities map[string]bool
+	hasUser  bool
+}
+
+func newEntitySet(entities []string) entitySet {
+	set := entitySet{entities: make(map[string]bool, len(entities))}
+	for _, entity := range entities {
+		set.entities[entity], set.hasUser = true, set.hasUser || isUserEntity(entity)
 	}
-	return slices.ContainsFunc(entities, func(entity string) bool { return expected.Offset < l.startOffset || isNamed[entity] })
+	return set
+}
+
+// hasOverlap reports whether a change of entity can be a change of a member of s.
+func (s entitySet) hasOverlap(entity string) bool {
+	return s.entities[entity] || entity == allUsersEntity && s.hasUser || s.entities[allUsersEntity] && isUserEntity(entity)
 }
 
 // MayHaveDeletedTopic reports whether name may have belonged to another topic since expected. current is the version of c.
@@ -127,6 +172,10 @@ func (c *Catalog) TouchEntities(command *Command, records []batch.Record) []batc
 			isNamed[planned.changes[0].entity], planned.changes = true, planned.changes[:0]
 		}
 	}
+	marker := keepsAccessMarker
+	if c.MayRevokeAccess(command) {
+		marker = ""
+	}
 	for _, entity := range command.listEntities() {
 		kind, name, _ := strings.Cut(entity, "/")
 		id, _ := strconv.Atoi(name) // used only for a node
@@ -141,7 +190,9 @@ func (c *Catalog) TouchEntities(command *Command, records []batch.Record) []batc
 		case kind == kindSettings:
 			records = append(records, newRecord(kindSettings, "", encodeJSON(c.SettingOverrides)))
 		case kind == kindUser && (name == "*" || ValidateUserName(strings.TrimSuffix(name, "*")) == nil):
-			records = append(records, newACLRecord(ACL{User: name}, nil)) // no ACL is without a right
+			records = append(records, newACLRecord(ACL{User: name, TopicPrefix: marker}, nil))
+		case entity == allUsersEntity:
+			records = append(records, newACLRecord(ACL{User: allUsersMarker}, nil))
 		}
 		isNamed[entity] = true
 	}
@@ -176,10 +227,38 @@ func (c *Command) listEntities() (entities []string) {
 		for _, acl := range c.ChangeACLs.ACLs {
 			addEntity(kindUser, acl.User)
 		}
+		for _, name := range c.ChangeACLs.FilteredUsers {
+			addEntity(kindUser, name)
+		}
+		if c.ChangeACLs.FiltersAllUsers {
+			entities = append(entities, allUsersEntity)
+		}
+	case c.RevokeAll != nil:
+		entities = append(entities, allUsersEntity, kindSettings+"/")
+	case c.Restore != nil:
+		return c.Restore.listEntities()
 	case c.AddACL != nil:
 		addEntity(kindUser, c.AddACL.User)
 	case c.RemoveACL != nil:
 		addEntity(kindUser, c.RemoveACL.User)
+	}
+	return entities
+}
+
+// listEntities is Command.listEntities for a step of a whole cluster's restore. Its first step needs a cluster that has
+// never had a topic, and so undoes nothing.
+func (s *RestoreStep) listEntities() (entities []string) {
+	for _, user := range s.Users {
+		entities = append(entities, getUserEntity(user.Name))
+	}
+	for _, acl := range s.ACLs {
+		entities = append(entities, getUserEntity(acl.User))
+	}
+	for _, quota := range s.Quotas {
+		entities = append(entities, kindQuota+"/"+string(encodeJSON(quota.Entity)))
+	}
+	if s.Finish != nil {
+		entities = append(entities, kindSettings+"/")
 	}
 	return entities
 }

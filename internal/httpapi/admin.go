@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"pacelog/internal/admin"
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
 )
@@ -15,7 +16,10 @@ import (
 const adminPartBytes = 64 << 10
 
 func (s *Server) runAdminHandler(w http.ResponseWriter, r *http.Request, principal *auth.Principal, e *exchange) {
-	ctx := auth.WithPrincipal(r.Context(), principal)
+	ctx := admin.WithConnectionVersion(auth.WithPrincipal(r.Context(), principal), getConnection(r).version.Load())
+	if r.ProtoMajor == 1 { // Such a client sends its next request after the end of this response.
+		defer getConnection(r).resetVersion()
+	}
 	if r.Method == http.MethodGet {
 		delayed, cancel := delayCancellation(ctx, maxWait)
 		defer cancel()

@@ -61,11 +61,12 @@ func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *a
 	stopWatch := reserved.watchSocketReads(r)
 	body, failure := reserved.readBody(r, format)
 	stopWatch()
-	if failure := cmp.Or(failure, recheckRight(principal, auth.Produce, topic.Name)); failure != nil {
+	if failure := cmp.Or(failure, checkPermit(r.Context())); failure != nil {
 		return failure
 	}
-	s.config.Quotas.Charge(getQuotaClient(controller.Produced, principal), len(key)+len(body))
 	records, failure := format.decodeRecords(body, key)
+	// Every record without a key of its own repeats the key parameter.
+	s.config.Quotas.Charge(getQuotaClient(controller.Produced, principal), max(len(key)+len(body), countRecordBytes(records)))
 	if failure != nil {
 		return failure
 	}
@@ -151,13 +152,16 @@ func (p *parameters) checkProducerName(name string) string {
 	return name
 }
 
+func countRecordBytes(records []batch.Record) (byteCount int) {
+	for index := range records {
+		byteCount += len(records[index].Key) + len(records[index].Value)
+	}
+	return byteCount
+}
+
 // reserveRecords covers records that are larger than their body, because they all repeat the key parameter.
 func reserveRecords(records []batch.Record, bodyBytes int, reserved *exchange) *apiError {
-	recordBytes := 0
-	for index := range records {
-		recordBytes += len(records[index].Key) + len(records[index].Value)
-	}
-	switch {
+	switch recordBytes := countRecordBytes(records); {
 	case recordBytes <= bodyBytes:
 		return nil
 	case recordBytes > batch.MaxBytes:

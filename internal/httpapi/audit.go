@@ -17,7 +17,9 @@ func (s *Server) auditFailure(r *http.Request, principal *auth.Principal, failur
 	}
 	event := admin.NewAuditEvent(r, principal)
 	event.Outcome, event.Error = audit.Denied, failure.message
-	if principal == nil && failure.kind.status != http.StatusForbidden {
+	if principal != nil && failure.kind == errUnauthenticated {
+		event.Outcome, event.Resource = audit.LoginFailed, ""
+	} else if principal == nil && failure.kind.status != http.StatusForbidden {
 		event.Outcome, event.Resource = audit.LoginFailed, ""
 		// A name that is no user's may be a password that was typed in the wrong field.
 		if name, _, _ := r.BasicAuth(); s.node.GetCatalog().GetCredentialVersion(name) != "" {

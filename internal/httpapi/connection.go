@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"pacelog/internal/auth"
+	"pacelog/internal/controller"
 )
 
 // excessConnectionCount connections past the limit are accepted, to be told why they are refused.
@@ -29,6 +30,7 @@ func (l *countingListener) Accept() (net.Conn, error) {
 		}
 		excess := l.server.connectionCount.Add(1) - int64(l.server.config.Limits.MaxConnections)
 		accepted := &connection{Conn: socket, server: l.server, isExcess: excess > 0}
+		accepted.resetVersion()
 		if excess <= excessConnectionCount {
 			return accepted, nil
 		}
@@ -49,6 +51,8 @@ type connection struct {
 	// credentialChanger is the caller of the running request for which mayChangeCredentials holds, or nil.
 	credentialChanger  atomic.Pointer[auth.Principal]
 	activeRequestCount atomic.Int32
+	// version precedes every request that has no response yet.
+	version atomic.Pointer[controller.ConnectionVersion]
 
 	deadlineMutex    sync.Mutex
 	hasWriteDeadline bool
@@ -57,6 +61,10 @@ type connection struct {
 	isClosed  bool
 	principal *auth.Principal // the latest user; a proxy may send several users' requests
 	stopWatch func()
+}
+
+func (c *connection) resetVersion() {
+	c.version.Store(controller.NewConnectionVersion(c.server.node.GetCommandVersion()))
 }
 
 func (c *connection) Close() error {

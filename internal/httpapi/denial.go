@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"pacelog/internal/auth"
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 )
@@ -21,28 +22,22 @@ func (s *Server) confirmAccessRules(ctx context.Context) bool {
 		err == nil && !result.IsCatalogBehind && !s.node.GetCatalogStatus().MayHaveMissedChanges && !node.HasSilentNode(s.node)
 }
 
-// checkRight returns nil if isAllowed holds in the local catalog, at once or after confirmAccessRules.
-func (s *Server) checkRight(ctx context.Context, principal *auth.Principal, isAllowed func() bool, newDenial func() *apiError) *apiError {
-	if isAllowed() {
-		return nil
+// checkRight returns nil if principal has right on a topic or, for "", on the cluster, at once or after confirmAccessRules.
+// It then adds the right to the request's permit.
+func (s *Server) checkRight(ctx context.Context, principal *auth.Principal, right auth.Right, topic string, newDenial func() *apiError) *apiError {
+	if !principal.IsAllowed(right, topic) {
+		if !s.confirmAccessRules(ctx) {
+			return newUnconfirmedDenial(newDenial())
+		}
+		switch hasRight := principal.IsAllowed(right, topic); {
+		case principal.IsRevoked(): // the right may belong to a newer user of this name
+			return newError(errUnauthenticated, "user %q was revoked or has a new password", principal.Name)
+		case !hasRight:
+			return newDenial()
+		}
 	}
-	if !s.confirmAccessRules(ctx) {
-		return newUnconfirmedDenial(newDenial())
-	}
-	switch hasRight := isAllowed(); {
-	case principal.IsRevoked(): // the right may belong to a newer user of this name
-		return newError(errUnauthenticated, "user %q was revoked or has a new password", principal.Name)
-	case hasRight:
-		return nil
-	}
-	return newDenial()
-}
-
-// recheckRight follows a wait for records or for a request's body, during which a revocation may have succeeded.
-func recheckRight(principal *auth.Principal, right auth.Right, topic string) *apiError {
-	if principal.IsRevoked() || !principal.IsAllowed(right, topic) {
-		return newError(errForbidden, "user %q lost the %s right on topic %q", principal.Name, right, topic)
-	}
+	resourceType, name := controller.GetTopicResource(topic)
+	auth.GetPermit(ctx).AddRight(right, resourceType, name)
 	return nil
 }
 

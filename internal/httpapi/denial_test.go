@@ -63,7 +63,7 @@ func TestReplacedPasswordGainsNoRightFromTheConfirmedCatalog(t *testing.T) {
 	ctx := attachConnection(t.Context(), &connection{Conn: socket, server: server.Server})
 	request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
 	request.SetBasicAuth("reader", "secret")
-	_, failure := server.authorizeRequest(request, operatorAccess)
+	_, _, failure := server.authorizeRequest(request, operatorAccess)
 	require.NotNil(t, failure)
 	require.Equal(t, errUnauthenticated, failure.kind)
 }

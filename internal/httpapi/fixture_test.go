@@ -149,6 +149,10 @@ func (n fakeNode) Append(requests ...*node.AppendRequest) {
 		request.Done(node.AppendResult{Err: replica.ErrStaleGroupCount})
 		return
 	}
+	if request.Permit != nil && request.Permit.Check() != nil {
+		request.Done(node.AppendResult{Err: node.ErrUnavailable})
+		return
+	}
 	n.appendRequests = append(n.appendRequests, *request)
 	result := node.AppendResult{BaseOffset: n.getPosition(request.Group, n.id).LogEnd}
 	if len(n.appendErrors) > 0 {
@@ -304,4 +308,9 @@ func decodeResponse[T any](r testResponse) (decoded T) {
 
 func (fakeNode) GetGroupConfig(topic *controller.Topic, _ ids.Group) *controller.TopicConfig {
 	return &topic.Config
+}
+
+// GetCommandVersion changes with every user and ACL.
+func (n fakeNode) GetCommandVersion() controller.Version {
+	return controller.Version{Offset: int64(n.GetCatalog().UserVersion)}
 }

@@ -8,9 +8,12 @@ import (
 	"slices"
 	"time"
 
+	"pacelog/internal/auth"
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 )
 
 const (
@@ -68,6 +71,8 @@ type dispatch struct {
 	minLogEnd int64
 	memory    *exchange
 	isRetry   bool
+	// checkedVersion is no newer than the catalog that has allowed the current attempt.
+	checkedVersion controller.Version
 }
 
 // isRepeatable reports whether the request may be sent again after an attempt with an unknown outcome.
@@ -97,7 +102,9 @@ func (d *dispatch) checkResponse(response *groupResponse) error {
 }
 
 func (s *Server) runDispatch(ctx context.Context, d *dispatch) (groupResponse, *apiError) {
-	d.request.group = d.target.getGroup()
+	if d.request.group = d.target.getGroup(); d.request.kind == appendKind {
+		d.request.permit = auth.GetPermit(ctx)
+	}
 	deadline := time.Now().Add(d.timeout)
 	// Once one attempt may have written the batch, no later refusal proves that it is unwritten.
 	mayBeWritten := false
@@ -109,6 +116,13 @@ func (s *Server) runDispatch(ctx context.Context, d *dispatch) (groupResponse, *
 		}
 	}()
 	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		if d.request.permit != nil {
+			d.checkedVersion = s.node.GetCommandVersion()
+		}
+		if failure := checkPermit(ctx); failure != nil {
+			failure.isOutcomeUnknown = mayBeWritten && d.request.kind == appendKind
+			return groupResponse{}, failure
+		}
 		attemptTimeout := max(time.Until(deadline), min(d.timeout, minAttemptTimeout))
 		response := s.runAttempt(d, attemptTimeout)
 		if response.err = d.checkResponse(&response); response.err == nil {
@@ -189,6 +203,9 @@ func (s *Server) runAttempt(d *dispatch, timeout time.Duration) groupResponse {
 		}
 	default:
 		s.metrics.forwarded.Inc()
+		if request.permit != nil && s.node.GetCatalog().ClusterVersion >= version.Cluster6 {
+			request.forwardedPermit = &forwardedPermit{caller: *request.permit.GetCaller(), checkedVersion: d.checkedVersion}
+		}
 		if request.isShareable {
 			response = s.runSharedRead(&request, target, callTimeout)
 		} else {

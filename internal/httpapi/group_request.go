@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"pacelog/internal/auth"
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
@@ -52,6 +53,9 @@ type groupRequest struct {
 	isShareable bool            // see pageLimits; not encoded
 	// isOptimistic makes one attempt of a node.Local read, on the leader. It is not encoded.
 	isOptimistic bool
+	// An append with a login has a permit on the node that has admitted it, and may have a forwardedPermit on the way to another.
+	permit          *auth.Permit
+	forwardedPermit *forwardedPermit
 }
 
 // groupResponse answers a groupRequest.
@@ -78,12 +82,18 @@ func (r *groupResponse) countChunkBytes() (byteCount int) {
 func (r *groupRequest) start(local Node, done func(groupResponse)) {
 	switch r.kind {
 	case appendKind:
-		local.Append(&node.AppendRequest{
+		request := &node.AppendRequest{
 			Group: r.group, Batch: r.batch, Owner: r.owner, Producer: r.producer, GroupCount: r.groupCount, Timeout: r.timeout,
 			Done: func(result node.AppendResult) {
 				done(groupResponse{err: result.Err, offset: result.BaseOffset, isDuplicate: result.IsDuplicate})
 			},
-		})
+		}
+		if r.permit != nil {
+			request.Permit = r.permit
+		} else if r.forwardedPermit != nil {
+			r.forwardedPermit.node, r.forwardedPermit.group, request.Permit = local, r.group, r.forwardedPermit
+		}
+		local.Append(request)
 	case readKind, uncommittedReadKind:
 		read := &node.ReadRequest{
 			Groups:      []node.GroupRead{{Group: r.group, Offset: r.offset, MaxBytes: r.maxBytes, Term: node.NoTerm}},
@@ -123,7 +133,11 @@ func (r *groupRequest) start(local Node, done func(groupResponse)) {
 const fixedFieldBytes = 96
 
 func (r *groupRequest) encode() []byte {
-	w := wire.Writer{Buffer: make([]byte, 0, fixedFieldBytes+replica.MaxProducerNameBytes+len(r.batch))}
+	const forwardedPermitBytes = 256
+	w := wire.Writer{Buffer: make([]byte, 0, fixedFieldBytes+forwardedPermitBytes+replica.MaxProducerNameBytes+len(r.batch))}
+	if r.forwardedPermit != nil {
+		r.forwardedPermit.encode(&w)
+	}
 	w.PutByte(byte(r.kind))
 	w.PutUint(uint64(r.group))
 	w.PutInt(int64(r.timeout))
@@ -150,7 +164,10 @@ func (r *groupRequest) encode() []byte {
 // decodeGroupRequest copies the batch out of payload, because the node keeps it.
 func decodeGroupRequest(payload []byte) (*groupRequest, error) {
 	r := wire.Reader{Buffer: payload}
+	permit := decodeForwardedPermit(&r)
 	request := &groupRequest{
+		forwardedPermit: permit,
+
 		kind:        requestKind(r.GetByte()),
 		group:       ids.Group(r.GetUint()),
 		timeout:     min(time.Duration(r.GetInt()), maxWait),

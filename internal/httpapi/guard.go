@@ -84,17 +84,21 @@ func checkOrigin(r *http.Request) *apiError {
 	return newError(errCrossOrigin, "requests with Sec-Fetch-Site %s are refused", quoteInput(site))
 }
 
-func (s *Server) authorizeRequest(r *http.Request, access accessLevel) (*auth.Principal, *apiError) {
+// authorizeRequest returns r with the request's permit.
+func (s *Server) authorizeRequest(r *http.Request, access accessLevel) (*http.Request, *auth.Principal, *apiError) {
 	if access == publicAccess {
-		return nil, nil
+		return r, nil, nil
 	}
 	principal, failure := s.authenticateRequest(r)
+	if permit := principal.NewPermit(); permit != nil {
+		r = r.WithContext(auth.WithPermit(r.Context(), permit))
+	}
 	if failure == nil && access == operatorAccess {
-		failure = s.checkRight(r.Context(), principal, principal.IsOperator, func() *apiError {
+		failure = s.checkRight(r.Context(), principal, auth.Admin, "", func() *apiError {
 			return newError(errForbidden, "user %q lacks the admin right on the empty prefix", principal.Name)
 		})
 	}
-	return principal, failure
+	return r, principal, failure
 }
 
 // isAllowedWithOldCatalog reports whether a request with an admin certificate bootstraps a cluster, which changes nothing

@@ -26,6 +26,8 @@ func (s *Server) getReadiness(w http.ResponseWriter, r *http.Request, _ *auth.Pr
 	case report.IsReady:
 		writeJSON(w, http.StatusOK, &healthResponse{Status: "ready"})
 		return nil
+	case report.NotReadyGroup != "" && s.config.Authenticator != nil: // this route needs no login, so it names no topic
+		return newError(errUnavailable, "a partition may still need data that this node has lost; pacelog cluster status names it")
 	default:
 		return newError(errUnavailable, "%s", report.NotReadyReason)
 	}

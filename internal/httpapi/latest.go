@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -78,7 +77,7 @@ func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, princip
 		topic = confirmed
 		found, failure = searchTopic()
 	}
-	if failure := cmp.Or(failure, recheckRight(principal, auth.Consume, topic.Name)); failure != nil {
+	if failure != nil {
 		return failure
 	}
 	if !found.hasRecord || found.isTombstone {

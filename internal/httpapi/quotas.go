@@ -28,8 +28,7 @@ func (s *Server) checkQuota(direction controller.Direction, principal *auth.Prin
 	return failure
 }
 
-// pauseTail follows the sending of byteCount bytes of events.
-func (s *Server) pauseTail(ctx context.Context, principal *auth.Principal, byteCount int) {
-	client := getQuotaClient(controller.Fetched, principal)
-	s.config.Quotas.Wait(ctx, client, s.config.Quotas.Charge(client, byteCount), func() bool { return s.stopContext.Err() != nil })
+// pauseTail follows the sending of events whose charge has returned delay.
+func (s *Server) pauseTail(ctx context.Context, principal *auth.Principal, delay time.Duration) {
+	s.config.Quotas.Wait(ctx, getQuotaClient(controller.Fetched, principal), delay, func() bool { return s.stopContext.Err() != nil })
 }

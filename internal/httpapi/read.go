@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -324,7 +323,7 @@ func (s *Server) readRecords(w http.ResponseWriter, r *http.Request, principal *
 		}
 		return appendRecordJSON(buffer, record, c.forceBase64)
 	})
-	if failure := cmp.Or(failure, recheckRight(principal, auth.Consume, c.target.topic.Name)); failure != nil {
+	if failure != nil {
 		return failure
 	}
 	body = append(append(body, "],"...), encodeJSON(&label)[1:]...) // The label's members follow the records.

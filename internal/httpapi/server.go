@@ -37,6 +37,7 @@ type Node interface {
 	node.OutageView
 	GetID() ids.Node
 	GetCatalogGeneration() uint64
+	GetCommandVersion() controller.Version
 	GetCatalogStatus() node.CatalogStatus
 	IsMetadataDown() bool
 	ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation))
@@ -222,9 +223,9 @@ func (s *Server) newRouteHandler(route route) http.HandlerFunc {
 	requestCounter := s.metrics.requests.WithLabelValues(route.name)
 	return func(w http.ResponseWriter, r *http.Request) {
 		requestCounter.Inc()
-		principal, failure := s.authorizeRequest(r, route.access)
+		r, principal, failure := s.authorizeRequest(r, route.access)
 		if failure == nil {
-			failure = route.handler(w, r, principal)
+			failure = runWithPermit(route.handler, w, r, principal)
 		}
 		if failure != nil {
 			s.auditFailure(r, principal, failure)
@@ -241,14 +242,13 @@ func adaptHandler(handler http.Handler) handlerFunc {
 }
 
 func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
-	isAllowed := func() bool {
-		return r.URL.Path == api.PathPrefix+api.VersionPath || principal.IsAllowed(auth.Admin, r.PathValue("topic"))
-	}
-	failure := s.checkRight(r.Context(), principal, isAllowed, func() *apiError {
-		return newError(errForbidden, "user %q lacks the admin right", principal.Name)
-	})
-	if failure != nil && failure.kind != errForbidden { // the admin API writes its own final denial
-		return failure
+	if r.URL.Path != api.PathPrefix+api.VersionPath {
+		failure := s.checkRight(r.Context(), principal, auth.Admin, r.PathValue("topic"), func() *apiError {
+			return newError(errForbidden, "user %q lacks the admin right", principal.Name)
+		})
+		if failure != nil && failure.kind != errForbidden { // the admin API writes its own final denial
+			return failure
+		}
 	}
 	reserved := s.newExchange(s.config.Memory.Admin, w, defaultTimeout)
 	defer reserved.Release()

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 
 	"pacelog/internal/auth"
 	"pacelog/internal/batch"
+	"pacelog/internal/controller"
 )
 
 const (
@@ -61,14 +63,17 @@ func (s *Server) tailRecords(w http.ResponseWriter, r *http.Request, principal *
 	}
 	s.metrics.tails.Inc()
 	defer s.metrics.tails.Dec()
-	for failure == nil && c.sendEvents(w, events) == nil && r.Context().Err() == nil {
-		s.pauseTail(r.Context(), principal, len(events))
-		events, label, failure = c.awaitEvents(r.Context(), label)
-		if failure == nil {
-			failure = recheckRight(principal, auth.Consume, c.target.topic.Name)
+	for failure == nil {
+		delay := s.config.Quotas.Charge(getQuotaClient(controller.Fetched, principal), len(events))
+		if c.sendEvents(w, events) != nil || r.Context().Err() != nil {
+			break
 		}
+		s.pauseTail(r.Context(), principal, delay)
+		events, label, failure = c.awaitEvents(r.Context(), label)
+		failure = cmp.Or(checkPermit(r.Context()), failure) // the response has started, so each further page is checked here
 	}
 	if failure != nil {
+		s.auditFailure(r, principal, failure)
 		s.metrics.errors.WithLabelValues(failure.kind.code).Inc()
 		_ = c.sendEvents(w, appendEvent(nil, "failure", &errorResponse{Code: failure.kind.code, Message: failure.message})) // The stream ends either way.
 	}
@@ -135,10 +140,10 @@ func (c *cursor) sendEvents(w http.ResponseWriter, events []byte) error {
 	if err := c.memory.sendBody(w, events); err != nil {
 		return err
 	}
-	controller := http.NewResponseController(w)
-	if err := controller.Flush(); err != nil {
+	response := http.NewResponseController(w)
+	if err := response.Flush(); err != nil {
 		return err
 	}
 	// HTTP/2 resets a stream at its deadline even if no write is pending.
-	return controller.SetWriteDeadline(time.Time{})
+	return response.SetWriteDeadline(time.Time{})
 }

@@ -47,7 +47,7 @@ func (p *parameters) getPartition() int64 {
 
 // findTopic checks the right first, so that a user learns nothing about other topics.
 func (s *Server) findTopic(ctx context.Context, name string, principal *auth.Principal, right auth.Right) (*controller.Topic, *apiError) {
-	if failure := s.checkRight(ctx, principal, func() bool { return principal.IsAllowed(right, name) }, func() *apiError {
+	if failure := s.checkRight(ctx, principal, right, name, func() *apiError {
 		return newError(errForbidden, "user %q lacks the %s right on topic %s", principal.Name, right, quoteInput(name))
 	}); failure != nil {
 		return nil, failure
@@ -94,7 +94,7 @@ func (s *Server) getTopic(w http.ResponseWriter, r *http.Request, principal *aut
 	if query.failure != nil {
 		return query.failure
 	}
-	if failure := s.checkRight(r.Context(), principal, func() bool { return principal.CanDescribe(name) }, func() *apiError {
+	if failure := s.checkRight(r.Context(), principal, auth.Describe, name, func() *apiError {
 		return newError(errForbidden, "user %q has no right on topic %s", principal.Name, quoteInput(name))
 	}); failure != nil {
 		return failure

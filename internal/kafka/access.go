@@ -51,8 +51,21 @@ var denialErrors = map[controller.ResourceType]*kerr.Error{
 // Principal.HasRight instead, because an omitted entry is no denial.
 func (c *connection) checkAccess(right auth.Right, resourceType controller.ResourceType, name string) error {
 	if c.principal.HasRight(right, resourceType, name) {
+		c.permit.AddRight(right, resourceType, name)
 		return nil
 	}
+	return c.denyRight(right, resourceType, name)
+}
+
+// checkNoDenial guards what every user may see, unless an ACL denies right on the cluster.
+func (c *connection) checkNoDenial(right auth.Right) error {
+	if c.principal.IsDenied(right, controller.ClusterResource, "") {
+		return c.denyRight(right, controller.ClusterResource, "")
+	}
+	return nil
+}
+
+func (c *connection) denyRight(right auth.Right, resourceType controller.ResourceType, name string) error {
 	denial := refuse(denialErrors[resourceType], fmt.Sprintf("user %q lacks the %s right on this %s", c.principal.Name, right, resourceType))
 	return c.denyRequest(resourceDenial{denial, controller.Resource{Type: resourceType, Name: name}})
 }
@@ -76,8 +89,20 @@ func (c *connection) closeIfRevoked() error {
 	return net.ErrClosed
 }
 
-// recheckFetchRights follows a fetch's wait for records, during which a revocation may have succeeded.
+// checkPermit precedes the response to any request but an administrative change, whose result is sent even if it has
+// ended its own access. After the reset, the client repeats the request and gets a denial, or logs in again.
+func (c *connection) checkPermit() error {
+	// A SASL exchange replaces the login by which it was admitted.
+	if key := c.getRequestKey(); key == kmsg.SASLHandshake || isAuditedByKey[key] || c.permit.Check() == nil {
+		return nil
+	}
+	c.abortWithReset(closeRevoked)
+	return net.ErrClosed
+}
+
+// recheckFetchRights answers a right that was lost during a fetch's wait with a denial, and so spares it checkPermit's reset.
 func (c *call) recheckFetchRights(request *kmsg.FetchRequest, partitions []fetchPartition) error {
+	c.permit = c.principal.NewPermit()
 	for _, requested := range request.Topics {
 		if _, err := c.findFetchTopic(&requested); err != nil {
 			for index := range requested.Partitions {
@@ -144,7 +169,10 @@ func (c *connection) getClusterOperations(isRequested bool) int32 {
 	if !isRequested {
 		return operationsNotRequested
 	}
-	operations := c.getOperations(controller.ClusterResource, "") | 1<<kmsg.ACLOperationDescribeConfigs // every user may read the broker settings
+	operations := c.getOperations(controller.ClusterResource, "")
+	if !c.principal.IsDenied(auth.DescribeConfigs, controller.ClusterResource, "") { // any other user may read the broker settings
+		operations |= 1 << kmsg.ACLOperationDescribeConfigs
+	}
 	if c.principal.IsAllowedAny(auth.Produce) {
 		operations |= 1 << kmsg.ACLOperationIdempotentWrite
 	}

@@ -1,7 +1,10 @@
 package kafka
 
 import (
+	"cmp"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -9,6 +12,8 @@ import (
 
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
+	"pacelog/internal/node"
+	"pacelog/internal/retry"
 )
 
 // maxListedEntries bounds the ACLs, users or quotas in one response, which is built in memory.
@@ -67,7 +72,8 @@ func (c *call) handleDescribeACLs(request *kmsg.DescribeACLsRequest) *kmsg.Descr
 	return response
 }
 
-// handleCreateACLs adds the valid ACLs of the request in one command.
+// handleCreateACLs adds the valid ACLs of the request in one command. If it refuses a denial, it refuses the grants too,
+// because they may rely on it.
 func (c *call) handleCreateACLs(request *kmsg.CreateACLsRequest) *kmsg.CreateACLsResponse {
 	defer c.limitCommandTime(alterTimeoutMillis)()
 	catalog, requestErr := c.getCluster5Catalog(auth.Alter, "CreateAcls")
@@ -82,46 +88,75 @@ func (c *call) handleCreateACLs(request *kmsg.CreateACLsRequest) *kmsg.CreateACL
 			change.ACLs = append(change.ACLs, acl)
 		}
 	}
+	isGrant := func(index int) bool { return request.Creations[index].PermissionType == kmsg.ACLPermissionTypeAllow }
+	var grantErr error
+	for index, err := range results {
+		if err != nil && !isGrant(index) && grantErr == nil {
+			grantErr = refuse(kerr.InvalidRequest, fmt.Sprintf("the grant is not stored, because a denial of the same request was refused: %v", err))
+			change.ACLs = slices.DeleteFunc(change.ACLs, func(acl controller.ACL) bool { return !acl.IsDenied })
+		}
+	}
 	if len(change.ACLs) > 0 {
 		requestErr = c.awaitCommand(controller.Command{ChangeACLs: change})
 	}
 	response := &kmsg.CreateACLsResponse{}
-	for _, err := range results {
-		if err == nil {
-			err = requestErr
+	for index, err := range results {
+		if isGrant(index) {
+			err = cmp.Or(err, grantErr)
 		}
-		code, message := describeClusterError(err)
+		code, message := describeClusterError(cmp.Or(err, requestErr))
 		response.Results = append(response.Results, kmsg.CreateACLsResponseResult{ErrorCode: code, ErrorMessage: message})
 	}
 	return response
 }
 
-// handleDeleteACLs runs its command even without a match: the request may repeat one that some node has not confirmed.
+// handleDeleteACLs runs its command even without a match: the request may repeat one that some node has not confirmed,
+// or revert a grant that is still on its way.
 func (c *call) handleDeleteACLs(request *kmsg.DeleteACLsRequest) *kmsg.DeleteACLsResponse {
 	defer c.limitCommandTime(alterTimeoutMillis)()
-	catalog, err := c.getCluster5Catalog(auth.Alter, "DeleteAcls")
-	change := &controller.ChangeACLs{IsRemoval: true}
 	response := &kmsg.DeleteACLsResponse{Results: make([]kmsg.DeleteACLsResponseResult, len(request.Filters))}
-	for index := 0; index < len(request.Filters) && err == nil; index++ {
-		var matches []controller.ACL
-		matches, err = findACLs(catalog, &request.Filters[index])
-		if change.ACLs = append(change.ACLs, matches...); len(change.ACLs) > controller.MaxUsersPerCommand {
-			err = refuse(kerr.InvalidRequest, fmt.Sprintf("the filters match more than %d ACLs; delete them in several requests", controller.MaxUsersPerCommand))
-		}
-		for _, acl := range matches {
-			binding := newACLBinding(acl)
-			response.Results[index].MatchingACLs = append(response.Results[index].MatchingACLs, kmsg.DeleteACLsResponseResultMatchingACL{
-				ResourceType: binding.ResourceType, ResourceName: binding.ResourceName, ResourcePatternType: binding.ResourcePatternType,
-				Principal: binding.Principal, Host: binding.Host, Operation: binding.Operation, PermissionType: binding.PermissionType,
-			})
-		}
-	}
+	_, err := c.getCluster5Catalog(auth.Alter, "DeleteAcls")
 	if err == nil {
-		err = c.awaitCommand(controller.Command{ChangeACLs: change})
+		err = c.removeMatchingACLs(request.Filters, response.Results)
+	}
+	for hasCommandError(err, controller.CodeVersionMismatch) {
+		if err = node.ErrUnavailable; retry.Sleep(c.ctx, rand.N(confirmationRetryInterval)) {
+			err = c.removeMatchingACLs(request.Filters, response.Results)
+		}
 	}
 	for index := 0; index < len(response.Results) && err != nil; index++ {
 		code, message := describeClusterError(err)
 		response.Results[index] = kmsg.DeleteACLsResponseResult{ErrorCode: code, ErrorMessage: message}
 	}
 	return response
+}
+
+// removeMatchingACLs sends the version of the catalog that it has searched, so that no ACL added meanwhile remains.
+func (c *call) removeMatchingACLs(filters []aclFilter, results []kmsg.DeleteACLsResponseResult) error {
+	clear(results)
+	searched := c.server.node.GetCommandVersion()
+	catalog, change := c.server.node.GetCatalog(), &controller.ChangeACLs{IsRemoval: true}
+	for index, filter := range filters {
+		matches, err := findACLs(catalog, &filter)
+		if err != nil {
+			return err
+		}
+		if change.ACLs = append(change.ACLs, matches...); len(change.ACLs) > controller.MaxUsersPerCommand {
+			return refuse(kerr.InvalidRequest, fmt.Sprintf("the filters match more than %d ACLs; delete them in several requests", controller.MaxUsersPerCommand))
+		}
+		if filter.Principal == nil {
+			change.FiltersAllUsers = true
+		} else {
+			change.FilteredUsers = append(change.FilteredUsers, strings.TrimPrefix(*filter.Principal, principalPrefix))
+		}
+		for _, acl := range matches {
+			binding := newACLBinding(acl)
+			results[index].MatchingACLs = append(results[index].MatchingACLs, kmsg.DeleteACLsResponseResultMatchingACL{
+				ResourceType: binding.ResourceType, ResourceName: binding.ResourceName, ResourcePatternType: binding.ResourcePatternType,
+				Principal: binding.Principal, Host: binding.Host, Operation: binding.Operation, PermissionType: binding.PermissionType,
+			})
+		}
+	}
+	change.FilteredUsers = removeRepeats(change.FilteredUsers, func(name string) string { return name })
+	return c.awaitCommand(controller.Command{ChangeACLs: change, Version: &searched})
 }

@@ -13,6 +13,26 @@ import (
 	"pacelog/internal/controller"
 )
 
+// isAuditedByKey says for every request whether it is an administrative change. Those are recorded by auditCommand,
+// auditResponse or their handler. Metadata may also run a command, which creates a topic.
+var isAuditedByKey = map[kmsg.Key]bool{
+	kmsg.CreateTopics: true, kmsg.DeleteTopics: true, kmsg.CreatePartitions: true, kmsg.AlterConfigs: true, kmsg.IncrementalAlterConfigs: true,
+	kmsg.CreateACLs: true, kmsg.DeleteACLs: true, kmsg.AlterUserSCRAMCredentials: true, kmsg.AlterClientQuotas: true,
+	kmsg.AlterPartitionAssignments: true, kmsg.ElectLeaders: true, kmsg.UpdateFeatures: true,
+	kmsg.DeleteRecords: true, kmsg.DeleteGroups: true, kmsg.OffsetDelete: true, kmsg.WriteTxnMarkers: true,
+
+	// The work of producers and consumers.
+	kmsg.ApiVersions: false, kmsg.SASLHandshake: false, kmsg.SASLAuthenticate: false, kmsg.Metadata: false, kmsg.FindCoordinator: false,
+	kmsg.Produce: false, kmsg.InitProducerID: false, kmsg.AddPartitionsToTxn: false, kmsg.AddOffsetsToTxn: false, kmsg.EndTxn: false,
+	kmsg.Fetch: false, kmsg.ListOffsets: false, kmsg.OffsetForLeaderEpoch: false, kmsg.OffsetCommit: false, kmsg.TxnOffsetCommit: false, kmsg.OffsetFetch: false,
+	kmsg.JoinGroup: false, kmsg.SyncGroup: false, kmsg.Heartbeat: false, kmsg.LeaveGroup: false, kmsg.ConsumerGroupHeartbeat: false,
+
+	// Descriptions.
+	kmsg.DescribeGroups: false, kmsg.ListGroups: false, kmsg.ConsumerGroupDescribe: false, kmsg.DescribeConfigs: false, kmsg.DescribeCluster: false,
+	kmsg.DescribeLogDirs: false, kmsg.ListPartitionReassignments: false, kmsg.DescribeACLs: false, kmsg.DescribeUserSCRAMCredentials: false,
+	kmsg.DescribeClientQuotas: false, kmsg.DescribeQuorum: false, kmsg.DescribeProducers: false, kmsg.DescribeTransactions: false, kmsg.ListTransactions: false,
+}
+
 // resourceDenial is a denial that names its resource in the audit log.
 type resourceDenial struct {
 	error
@@ -128,6 +148,15 @@ func (c *connection) auditResponse(request kmsg.Request, response kmsg.Response)
 			}
 			for code, partitions := range partitionsByCode {
 				c.auditChange(group, map[string]any{"topic": topic.Topic, "partitions": partitions}, code, nil)
+			}
+		}
+	case *kmsg.WriteTxnMarkersResponse:
+		for _, marker := range response.Markers {
+			for _, topic := range marker.Topics {
+				for _, result := range topic.Partitions {
+					parameters := map[string]any{"producer_id": marker.ProducerID, "partition": result.Partition}
+					c.auditChange(formatAuditResource(controller.TopicResource, topic.Topic), parameters, result.ErrorCode, nil)
+				}
 			}
 		}
 	case *kmsg.UpdateFeaturesResponse:

@@ -32,13 +32,18 @@ func (c *call) awaitCommand(command controller.Command) error {
 	if c.ctx.Err() != nil {
 		return node.ErrUnavailable
 	}
-	command.Caller, command.IsAbandoned = c.principal.GetCaller(), c.socket.isClosedByClient
+	permit := c.permit
+	command.Caller, command.Connection = c.principal.GetCaller(), c.versions.users
+	command.IsAbandoned = func() bool { return c.socket.isClosedByClient() || permit.Check() != nil }
 	deadline, _ := c.ctx.Deadline()
 	result, err := node.Await(c.ctx, func(done func(error)) { c.server.node.Execute(command, time.Until(deadline), done) })
 	if err != nil {
 		result = node.ErrOutcomeUnknown
 	}
 	c.auditCommand(&command, result)
+	if hasCommandError(result, controller.CodeOutdatedConnection) {
+		return c.versions.markOutdated()
+	}
 	return result
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/auth"
+	"pacelog/internal/controller"
 	"pacelog/internal/loop"
 	"pacelog/internal/memory"
 	"pacelog/internal/node"
@@ -59,6 +60,10 @@ type connection struct {
 	conversation        *auth.Conversation
 	mayLoginBeOutdated  bool
 	stopRevocationWatch func()
+	// permit is that of the current request other than Produce, or nil.
+	permit *auth.Permit
+	// isChangingOwnLogin lets the current request be answered although it revokes principal. The watch reads it.
+	isChangingOwnLogin atomic.Bool
 
 	appendStream         node.Stream
 	refused              refusedSequences
@@ -84,6 +89,7 @@ type connection struct {
 func newConnection(server *Server, conn *loop.Socket) *connection {
 	c := &connection{server: server}
 	c.versions.accepted, c.versions.openTime = server.node.GetCommandVersion(), server.config.Loop.Now()
+	c.versions.users = controller.NewConnectionVersion(c.versions.accepted)
 	c.handledNotice.Store(server.notifier.latest.Load())
 	c.setClientAddress(conn.RemoteAddr().(*net.TCPAddr).AddrPort())
 	c.appendMemory = server.config.Memory.Appends.NewReservation(uploadClient{c})
@@ -258,7 +264,13 @@ func (c *connection) setPrincipal(principal *auth.Principal) {
 		c.stopRevocationWatch()
 	}
 	c.principal = principal
-	c.stopRevocationWatch = c.server.config.Authenticator.WatchRevocation(principal, func() { c.abort(closeRevoked) })
+	c.stopRevocationWatch = c.server.config.Authenticator.WatchRevocation(principal, func() {
+		if c.isChangingOwnLogin.Load() {
+			c.stopReading() // closeIfRevoked refuses the requests that follow
+		} else {
+			c.abort(closeRevoked)
+		}
+	})
 }
 
 // waitForBacklog leaves the requests of a backlogged client in its socket until its earlier ones are answered.

@@ -43,10 +43,14 @@ func getGroupDenialCode(denial error) int16 {
 }
 
 // getTopicCheck returns the check of the topics whose offsets a request uses. It needs right on the consumer group.
+// As in Kafka, reading an offset needs Describe on its topic, and changing one needs Consume.
 func (c *call) getTopicCheck(right auth.Right, groupID string) coordinator.TopicCheck {
-	groupCode := c.checkConsumerGroup(right, groupID)
+	groupCode, topicRight := c.checkConsumerGroup(right, groupID), auth.Consume
+	if right == auth.Describe {
+		topicRight = auth.Describe
+	}
 	return func(topic string) int16 {
-		return cmp.Or(groupCode, getGroupDenialCode(c.checkRight(auth.Consume, topic)))
+		return cmp.Or(groupCode, getGroupDenialCode(c.checkRight(topicRight, topic)))
 	}
 }
 
@@ -114,6 +118,9 @@ func (c *call) handleDescribeGroups(request *kmsg.DescribeGroupsRequest) *kmsg.D
 		if description.ErrorCode == 0 {
 			description = c.server.coordinator.DescribeGroup(c.ctx, groupID)
 		}
+		if c.revealsHiddenTopic(&description) {
+			description = kmsg.DescribeGroupsResponseGroup{Group: groupID, ErrorCode: kerr.TopicAuthorizationFailed.Code, ErrorMessage: new(hiddenTopicMessage)}
+		}
 		if c.version >= 6 && description.State == "Dead" {
 			description.ErrorCode, description.ErrorMessage = kerr.GroupIDNotFound.Code, new("the consumer group does not exist")
 		}
@@ -132,7 +139,7 @@ func (c *call) handleListGroups(request *kmsg.ListGroupsRequest) *kmsg.ListGroup
 	}
 	groups, code := c.server.coordinator.ListGroups(c.ctx)
 	return &kmsg.ListGroupsResponse{ErrorCode: code, Groups: slices.DeleteFunc(groups, func(group kmsg.ListGroupsResponseGroup) bool {
-		return !c.principal.HasRight(auth.Describe, controller.ConsumerGroupResource, group.Group) ||
+		return !c.principal.IsListed(controller.ConsumerGroupResource, group.Group) ||
 			!matches(request.StatesFilter, group.GroupState) || !matches(request.TypesFilter, group.GroupType)
 	})}
 }

@@ -15,6 +15,24 @@ func (c *call) mayDescribeTopic(name string) bool {
 	return c.principal.HasRight(auth.Describe, controller.TopicResource, name)
 }
 
+const hiddenTopicMessage = "the user lacks the describe right on a topic of this consumer group"
+
+// revealsHiddenTopic reports whether description is of a group of the consumer protocol, and names a topic that the user
+// may not describe. The bytes of a classic group are its clients' own, and are passed on as in Kafka.
+func (c *call) revealsHiddenTopic(description *kmsg.DescribeGroupsResponseGroup) bool {
+	hasHiddenTopic := func(m kmsg.DescribeGroupsResponseGroupMember) bool {
+		var subscription kmsg.ConsumerMemberMetadata
+		var assignment kmsg.ConsumerMemberAssignment
+		_, _ = subscription.ReadFrom(m.ProtocolMetadata), assignment.ReadFrom(m.MemberAssignment) // either may be empty
+		for _, assigned := range assignment.Topics {
+			subscription.Topics = append(subscription.Topics, assigned.Topic)
+		}
+		return slices.ContainsFunc(subscription.Topics, func(name string) bool { return !c.mayDescribeTopic(name) })
+	}
+	return c.permit != nil && description.ProtocolType == "consumer" && slices.ContainsFunc(description.Members, hasHiddenTopic) &&
+		c.server.coordinator.DescribeConsumerGroup(c.ctx, description.Group).ErrorCode != kerr.GroupIDNotFound.Code
+}
+
 func (c *call) handleConsumerGroupHeartbeat(request *kmsg.ConsumerGroupHeartbeatRequest) *kmsg.ConsumerGroupHeartbeatResponse {
 	if code := c.checkConsumerGroup(auth.Consume, request.Group); code != 0 {
 		return coordinator.RefuseConsumerHeartbeat(code, "")
@@ -40,7 +58,7 @@ func (c *call) handleConsumerGroupDescribe(request *kmsg.ConsumerGroupDescribeRe
 		}
 		if slices.ContainsFunc(description.Members, hasHiddenTopic) {
 			description = kmsg.ConsumerGroupDescribeResponseGroup{
-				Group: groupID, ErrorCode: kerr.TopicAuthorizationFailed.Code, ErrorMessage: new("the user lacks the describe right on a topic of this consumer group"),
+				Group: groupID, ErrorCode: kerr.TopicAuthorizationFailed.Code, ErrorMessage: new(hiddenTopicMessage),
 			}
 		}
 		description.AuthorizedOperations = operationsNotRequested

@@ -87,6 +87,9 @@ func (c *call) listSettings(kind kmsg.ConfigResourceType, name string) ([]contro
 		if name == "" {
 			return nil, nil // the cluster-wide dynamic defaults, of which there are none
 		}
+		if err := c.checkNoDenial(auth.DescribeConfigs); err != nil {
+			return nil, err
+		}
 		return c.server.listBrokerSettings(), nil
 	}
 	return nil, errResourceType

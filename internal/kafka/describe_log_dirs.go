@@ -8,6 +8,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/auth"
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 )
@@ -17,17 +18,24 @@ const logDirectoryName = "/pacelog"
 
 // handleDescribeLogDirs reports the stored size of this node's replicas.
 func (c *call) handleDescribeLogDirs(request *kmsg.DescribeLogDirsRequest) *kmsg.DescribeLogDirsResponse {
+	if err := c.checkNoDenial(auth.Describe); err != nil {
+		code := getErrorCode(err, nil, kerr.RequestTimedOut)
+		if c.version >= 3 {
+			return &kmsg.DescribeLogDirsResponse{ErrorCode: code}
+		}
+		return &kmsg.DescribeLogDirsResponse{} // which clients take for a denial
+	}
 	catalog := c.server.node.GetCatalog()
 	isSelected := map[ids.Group]bool{}
 	for name, topic := range catalog.Topics {
-		if request.Topics == nil && c.principal.CanDescribe(name) {
+		if request.Topics == nil && c.principal.IsListed(controller.TopicResource, name) {
 			for _, group := range topic.Groups {
 				isSelected[group] = true
 			}
 		}
 	}
 	for _, requested := range request.Topics {
-		if topic := catalog.Topics[requested.Topic]; topic != nil && c.principal.CanDescribe(topic.Name) {
+		if topic := catalog.Topics[requested.Topic]; topic != nil && c.principal.IsListed(controller.TopicResource, topic.Name) {
 			for _, partition := range requested.Partitions {
 				if group, err := getGroup(topic, nil, partition); err == nil {
 					isSelected[group] = true

@@ -11,6 +11,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/auth"
 )
 
 // minHeaderBytes covers the API key, the version, the correlation ID and the length of the client ID.
@@ -146,6 +148,10 @@ func (c *connection) dispatch(frame []byte) error {
 	c.server.metrics.requests.WithLabelValues(key.Name()).Inc()
 	current := &call{connection: c, ctx: c.server.ctx, version: header.version, output: acquireEncoder()}
 	defer current.output.release()
+	if c.permit = c.principal.NewPermit(); c.permit != nil {
+		current.ctx = auth.WithPermit(current.ctx, c.permit)
+		defer func() { c.permit = nil }()
+	}
 
 	if header.version < description.minVersion || header.version > description.maxVersion {
 		current.output.beginResponse(header.correlationID, false)
@@ -168,6 +174,9 @@ func (c *connection) dispatch(frame []byte) error {
 			return err
 		} else if c.versions.isOutdated {
 			return errOutdatedConnection
+		} else if err := c.checkPermit(); err != nil {
+			c.responseMemory.Release()
+			return err
 		}
 	}
 	current.output.endResponse()

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -172,7 +173,8 @@ func (n *fakeNode) Execute(command controller.Command, _ time.Duration, done fun
 		GetDowntime: func(ids.Node) time.Duration { return 0 }, GetGroup: n.GetGroupView, NewRandom: rand.Uint64,
 		TimeMillis: n.GetLatestClusterTime().UnixMilli(),
 	}
-	if refusal := n.GetCatalog().CheckVersion(n.GetCommandVersion(), &command); refusal != nil {
+	start := n.GetCommandVersion()
+	if refusal := cmp.Or(command.Connection.CheckCommand(n.GetCatalog(), start, &command), n.GetCatalog().CheckVersion(start, &command)); refusal != nil {
 		done(refusal)
 		return
 	}
@@ -200,6 +202,7 @@ func (n *fakeNode) Execute(command controller.Command, _ time.Duration, done fun
 				n.catalog.Store(catalog)
 				n.catalogEnd.Add(int64(len(records)))
 			}
+			command.Connection.RecordCommand(&command, start, n.GetCommandVersion().Offset)
 			if command.HandleVersion != nil {
 				command.HandleVersion(n.GetCommandVersion())
 			}

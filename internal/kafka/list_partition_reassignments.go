@@ -1,11 +1,14 @@
 package kafka
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/auth"
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 )
 
@@ -14,7 +17,7 @@ func (c *call) handleListPartitionReassignments(request *kmsg.ListPartitionReass
 	defer c.limitCommandTime(request.TimeoutMillis)()
 	response := &kmsg.ListPartitionReassignmentsResponse{}
 	catalog, err := c.awaitConfirmation() // a tool takes an empty list for a finished reassignment
-	if err != nil {
+	if err = cmp.Or(c.checkNoDenial(auth.Describe), err); err != nil {
 		response.ErrorCode, response.ErrorMessage = describeAdminError(err)
 		return response
 	}
@@ -26,7 +29,7 @@ func (c *call) handleListPartitionReassignments(request *kmsg.ListPartitionReass
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(catalog.Topics)) {
-		if !c.principal.CanDescribe(name) {
+		if !c.principal.IsListed(controller.TopicResource, name) {
 			continue
 		}
 		result := kmsg.ListPartitionReassignmentsResponseTopic{Topic: name}

@@ -46,7 +46,8 @@ type produce struct {
 	throttleTime    time.Duration // by the client's quota
 	// copyBytes are reserved during admission for copies of batches, and expandedBytes for decompressed batches.
 	copyBytes, expandedBytes int
-	recordErrorCount         int // of all partitions
+	recordErrorCount         int          // of all partitions
+	permit                   *auth.Permit // of the topic that is being admitted
 	// pendingCount counts the batches that the node has yet to complete, plus one during admission.
 	pendingCount atomic.Int32
 	partitions   []producePartition
@@ -110,6 +111,7 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 	for index := range p.partitions {
 		partition := &p.partitions[index]
 		if index == 0 || partition.topicKey != topicKey {
+			p.permit = c.principal.NewPermit()
 			switch topic, topicErr = p.findTopic(partition.topicKey, requestErr); {
 			case topic == nil:
 				topicKey = strings.Clone(partition.topicKey)
@@ -118,6 +120,7 @@ func (c *connection) admitProduce(frame []byte, reserved memory.Reservation) err
 			default:
 				topicKey = topic.Name
 			}
+			p.addRights(topic)
 		}
 		partition.topicKey = topicKey // must not keep the frame alive
 		if partition.group, err = getGroup(topic, topicErr, partition.index); err == nil {
@@ -203,6 +206,16 @@ func getDeclaredRecordCount(records []byte) int32 {
 	return max(1, int32(batch.Batch(records).GetRecordCount()))
 }
 
+// addRights completes the permit of the batches for topic, which may be nil.
+func (p *produce) addRights(topic *controller.Topic) {
+	if topic != nil {
+		p.permit.AddRight(auth.Produce, controller.TopicResource, topic.Name)
+	}
+	if p.transactionalID != "" {
+		p.permit.AddRight(auth.Produce, controller.TransactionalIDResource, p.transactionalID)
+	}
+}
+
 func (p *produce) hasTopicIDs() bool { return p.header.version >= minTopicIDProduceVersion }
 
 func (p *produce) findTopic(topicKey string, requestErr error) (*controller.Topic, error) {
@@ -260,6 +273,7 @@ func (c *connection) queueAppend(p *produce, partition *producePartition, topic 
 		Fingerprint:      fingerprint,
 		SkippedSequence:  c.getSkippedSequence(partition),
 		Refusal:          settingsErr,
+		Permit:           p.permit,
 		Owner:            c.principal.Owner,
 		TransactionalID:  p.transactionalID,
 		JoinsTransaction: p.header.version >= minJoiningProduceVersion,

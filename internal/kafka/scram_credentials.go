@@ -5,6 +5,7 @@ import (
 	"crypto/sha512"
 	"fmt"
 	"hash"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -109,12 +110,22 @@ func (c *call) handleAlterCredentials(request *kmsg.AlterUserSCRAMCredentialsReq
 	defer c.limitCommandTime(int32(maxCommandTimeout.Milliseconds()))()
 	_, requestErr := c.getCluster5Catalog(auth.Alter, "AlterUserScramCredentials")
 	changes := parseCredentialChanges(request)
+	isOwn := func(change *credentialChange) bool { return change.Name == c.principal.Name }
 	results := runPerTopic(changes, func(change **credentialChange) string { return (*change).Name }, func(change **credentialChange) error {
-		if requestErr != nil {
+		if requestErr != nil || isOwn(*change) {
 			return requestErr
 		}
 		return c.alterCredentials(*change)
 	})
+	// The caller's own change ends its login, so it runs last.
+	if index := slices.IndexFunc(changes, isOwn); index >= 0 && requestErr == nil {
+		c.isChangingOwnLogin.Store(true)
+		c.afterWrite = func() error {
+			c.isChangingOwnLogin.Store(false)
+			return nil
+		}
+		results[index] = c.alterCredentials(changes[index])
+	}
 	response := &kmsg.AlterUserSCRAMCredentialsResponse{}
 	for index, err := range results {
 		code, message := describeClusterError(err)

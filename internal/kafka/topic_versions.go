@@ -13,7 +13,7 @@ import (
 const maxOwnChangeCount = 4096
 
 // errOutdatedConnection closes a connection without a response. Java and franz-go repeat the request on a new one.
-var errOutdatedConnection = errors.New("the request can delete records of a topic that another connection may have changed since this one was opened; " +
+var errOutdatedConnection = errors.New("the request can delete records of a topic, or give access to a user, that another connection may have changed since this one was opened; " +
 	"the client must repeat it on a new connection")
 
 // topicVersions stands in for the version that Kafka's admin requests lack. A client awaits ApiVersions, so it has sent
@@ -21,6 +21,7 @@ var errOutdatedConnection = errors.New("the request can delete records of a topi
 type topicVersions struct {
 	accepted controller.Version
 	openTime time.Duration // by the clock of the node's loop
+	users    *controller.ConnectionVersion
 
 	mutex      sync.Mutex
 	ownChanges map[string]controller.Version // by topic name; no other connection's change precedes one since accepted

@@ -36,6 +36,7 @@ func (s *Service) hasDispatchedAppends(g *group.Group) bool {
 // attemptAppend is attemptOnLoop, unless the group's shard can finish the attempt.
 func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
 	g := request.group
+	request.refuseIfAccessEnded()
 	followsDispatched := s.hasDispatchedAppends(g)
 	switch {
 	case !hasTurn && request.awaitsOnlyItsTurn():

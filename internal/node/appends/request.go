@@ -1,12 +1,14 @@
 package appends
 
 import (
+	"fmt"
 	"time"
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/admission"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/replica"
 )
 
@@ -16,6 +18,12 @@ const (
 	// maxStreamlessDelay bounds the wait of an append without a Stream. Its refusal affects no other append.
 	maxStreamlessDelay = time.Second
 )
+
+// Permit is the access by which a front end has admitted an append.
+type Permit interface {
+	// Check returns an error once that access has ended. It is called on the loop, and must not block.
+	Check() error
+}
 
 // Request appends one batch atomically.
 type Request struct {
@@ -28,6 +36,9 @@ type Request struct {
 	SkippedSequence *int32 // see replica.Proposal
 	// Refusal, if set, is the answer unless an earlier attempt has stored the batch. The request writes nothing.
 	Refusal error
+	// Permit, if set, is checked before each attempt. Its error becomes a Refusal with ErrUnavailable, so that the front end
+	// decides on the retry.
+	Permit Permit
 	// Owner identifies the authenticated user (a hash of the name), or is 0. A producer belongs to one owner.
 	Owner uint64
 	// Producer, if set, replaces the batch's Kafka producer fields for deduplication.
@@ -75,6 +86,14 @@ type Result struct {
 	IsDuplicate bool // an earlier attempt wrote the batch, at BaseOffset
 	// RetryDelay is how long the client should send nothing to this node, whose backlog then waits in the client.
 	RetryDelay time.Duration
+}
+
+func (r *Request) refuseIfAccessEnded() {
+	if r.Permit != nil && r.Refusal == nil {
+		if err := r.Permit.Check(); err != nil {
+			r.Refusal = fmt.Errorf("%w: %w", nodeerr.ErrUnavailable, err)
+		}
+	}
 }
 
 func (r *Request) getCost() int { return len(r.Batch) + overheadBytes }

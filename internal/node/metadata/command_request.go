@@ -54,10 +54,17 @@ func (r *commandRequest) buildAttempt() *ticketedCommand {
 func (r *commandRequest) sendAttempt(command *ticketedCommand) {
 	s := r.service
 	var payload []byte
-	s.Loop.Go(func() { payload = rpc.EncodeJSON(command) }, func() {
-		if r.isAbandoned() {
+	var refusal *controller.Error
+	catalog := s.GetCatalog()
+	s.Loop.Go(func() {
+		payload, refusal = rpc.EncodeJSON(command), command.Connection.CheckCommand(catalog, *command.Version, &command.Command)
+	}, func() {
+		switch {
+		case r.isAbandoned():
 			r.fail(errAbandoned)
-		} else {
+		case refusal != nil:
+			r.fail(refusal)
+		default:
 			s.sendCommand(s.selectCommandTarget(), methodRelayChecked, payload, r.handleReply)
 		}
 	})
@@ -82,10 +89,14 @@ func (r *commandRequest) handleReply(reply commandReply) {
 	case reply.Refusal != nil && r.mayHaveRun:
 		r.fail(reply.Refusal)
 	default:
-		if r.command.HandleVersion != nil && !r.command.ValidateOnly && !reply.IsUnknown && (reply.Refusal == nil || hasCode(controller.CodeNotFound)) {
-			next := r.attemptVersion
-			next.Offset = reply.Offset
-			r.command.HandleVersion(next)
+		// An unknown outcome that reaches this case is that of a command which has committed.
+		if !r.command.ValidateOnly && (reply.Refusal == nil || hasCode(controller.CodeNotFound)) {
+			r.command.Connection.RecordCommand(&r.command, r.attemptVersion, reply.Offset)
+			if r.command.HandleVersion != nil {
+				next := r.attemptVersion
+				next.Offset = reply.Offset
+				r.command.HandleVersion(next)
+			}
 		}
 		s.completeCommand(reply, r.deadline, r.done)
 	}

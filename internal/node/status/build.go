@@ -49,7 +49,9 @@ func (r *Reporter) finishReport(survey *replicaSurvey) *Report {
 	report.LeaderCount, report.QuorumCount, report.InStepCount = survey.leaderCount, survey.quorumCount, survey.inStepCount
 	report.MaxUncompactedBytes, report.Replicas = survey.maxUncompactedBytes, survey.replicas
 	r.checkLostVoters()
-	report.NotReadyReason = r.findReadinessObstacle(survey)
+	if report.NotReadyReason = r.findReadinessObstacle(survey); report.NotReadyReason == "" {
+		report.NotReadyReason, report.NotReadyGroup = r.findUnverifiedGroup()
+	}
 	report.IsReady, report.AwaitsOnlyMoves = report.NotReadyReason == "", r.awaitsOnlyMoves(report.NotReadyReason, survey)
 	if r.Health.GetDiskProblem() != "" {
 		report.HasDiskProblem = true

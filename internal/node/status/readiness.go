@@ -86,16 +86,20 @@ func (r *Reporter) findReadinessObstacle(survey *replicaSurvey) string {
 	if readyCount, requiredCount := survey.readyCount, r.Replicas.GetPlacedCount()+survey.leavingCount; readyCount != requiredCount {
 		return fmt.Sprintf("the node is catching up: %d of %d %s", readyCount, requiredCount, replicaCountSuffix)
 	}
+	return ""
+}
+
+// findUnverifiedGroup is findReadinessObstacle for the groups that may need a replica which this node has lost.
+func (r *Reporter) findUnverifiedGroup() (reason, groupName string) {
 	for _, id := range r.lostVoters.unverified {
 		switch placement := r.Metadata.GetCatalog().Groups[id]; {
 		case r.hasLostVoter(id):
-			return fmt.Sprintf("group %s still counts on the replica that this node has lost", placement.GetName())
+			return fmt.Sprintf("group %s still counts on the replica that this node has lost", placement.GetName()), placement.GetName()
 		case !r.isGroupOffline(placement):
-			return fmt.Sprintf("no leader of group %s has confirmed that it needs no data from this node",
-				placement.GetName())
+			return fmt.Sprintf("no leader of group %s has confirmed that it needs no data from this node", placement.GetName()), placement.GetName()
 		}
 	}
-	return ""
+	return "", ""
 }
 
 // stoppingOrFailedReason is a NotReadyReason that peers compare, so its text is part of the peer protocol.

@@ -82,6 +82,8 @@ type Report struct {
 	// and that no group counts on data that the node lacks.
 	IsReady        bool   `json:"is_ready"`
 	NotReadyReason string `json:"not_ready_reason,omitempty"`
+	// NotReadyGroup is the name of the group that NotReadyReason contains, or "".
+	NotReadyGroup string `json:"-"`
 	// AwaitsOnlyMoves means that the node is unready only for replicas that are moving to it, on which no group relies yet.
 	AwaitsOnlyMoves bool `json:"awaits_only_moves,omitempty"`
 	ReplicaCount    int  `json:"replica_count"`
