@@ -12,7 +12,7 @@ Admission shares an overloaded node fairly, but cannot cap a tenant below overlo
 | Hold a Produce request until its bytes are allowed | It keeps its part of the memory for appends, so a throttled tenant with many connections would block the others |
 | **Serve it, then read nothing from that connection** | Chosen, as in Kafka. The backlog stays in the client. A new connection gets one request for free, and its bytes still count |
 
-A Fetch waits before its reads instead, because it holds almost no memory then, and its response is cut to one second of the quota.
+A Fetch waits before its reads instead, because it holds almost no memory then, and its response is cut to one second of the quota. That wait [ends within the request's own limit](bugs/bug-fetch-quota-starves-consumers.md).
 
 Capping a pause at 10 s was considered, to stay within client timeouts. Then 1,000 connections with batches of 1 MB would get 100 MB/s under any quota.
 

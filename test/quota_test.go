@@ -88,3 +88,19 @@ func TestQuotaAppliesToBothProtocolsAndSurvivesARestore(t *testing.T) {
 	require.Equal(t, "quota_exceeded", caller.send(1, "GET events/partitions/0/records", "").Code)
 	cluster.Terminate(1) // the paused connection does not delay a stop
 }
+
+// Each batch pauses its client for longer than the command's timeout.
+func TestProduceAndConsumeOutlastTheirTimeoutUnderAQuota(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for the quota")
+	}
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+	cluster.CreateTopic(api.CreateTopicRequest{Name: "events", GroupCount: 1, Config: map[string]string{"max.message.bytes": "20000"}})
+	setUserQuota(t, cluster, "anonymous", "producer_byte_rate", 1000)
+	setUserQuota(t, cluster, "anonymous", "consumer_byte_rate", 1000)
+	lines := strings.Repeat("a", 12_000) + "\n" + strings.Repeat("b", 6000) + "\n"
+	cluster.MustRun(lines, "produce", "events", "--key", "k", "--timeout", "8s")
+	require.Equal(t, lines, cluster.MustRun("", "consume", "events", "--timeout", "8s"))
+	require.Equal(t, lines, cluster.MustRun("", "consume", "events", "--key", "k", "--timeout", "4s"))
+}

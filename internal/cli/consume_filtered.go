@@ -281,8 +281,12 @@ func (c *filteredConsumer) readPage(ctx context.Context, group int32, query url.
 		return isTransient(err)
 	}}
 	err = policy.Run(ctx, func() (err error) {
-		page, err = c.server.ReadRecords(ctx, c.topicName, group, query)
-		return err
+		for { // A quota's refusal is an answer, so --timeout does not limit that wait.
+			page, err = c.server.ReadRecords(ctx, c.topicName, group, query)
+			if refusal, isRefusal := errors.AsType[*api.Error](err); !isRefusal || refusal.Code != "quota_exceeded" || !retry.Sleep(ctx, retryInterval) {
+				return err
+			}
+		}
 	})
 	if err != nil {
 		return nil, err

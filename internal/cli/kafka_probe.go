@@ -26,12 +26,16 @@ const (
 
 // runProbes counts an answered probe as progress of the oldest request, until ctx ends. A proxy's buffers accept a
 // request long before it has crossed a slow link, and only a second connection distinguishes that from a silent node.
+// The same holds for the requests that a node leaves unread during a quota's pause.
 func (c *kafkaConnection) runProbes(ctx context.Context, dial func(context.Context) (net.Conn, error)) {
 	for retry.Sleep(ctx, probeInterval) {
-		if startTime, isInTransit := c.requests.getSlowRequest(); isInTransit && c.probeNode(ctx, dial) == nil {
+		startTime, isInTransit := c.requests.getSlowRequest()
+		if (isInTransit || !startTime.IsZero() && c.transfers.isPaused()) && c.probeNode(ctx, dial) == nil {
 			c.readDeadline.renewDeadline(startTime)
 			c.writeDeadline.renewDeadline(startTime)
-			c.transfers.recordProgress(startTime)
+			if isInTransit {
+				c.transfers.recordProgress(startTime)
+			}
 		}
 	}
 }
@@ -43,7 +47,7 @@ func (c *kafkaConnection) detectConnectionLoss(ctx context.Context, dial func(co
 	for retry.Sleep(ctx, probeInterval) {
 		probeCtx, cancel := context.WithCancel(ctx)
 		requestBytes, stallDuration := c.requests.watchStall(cancel)
-		if stallDuration < minStallDuration {
+		if stallDuration < minStallDuration || c.transfers.isPaused() {
 			nextProbeTime = time.Time{}
 		} else if _, isInTransit := c.requests.getSlowRequest(); isInTransit && time.Now().After(nextProbeTime) {
 			nextProbeTime = time.Now().Add(stallDuration)
@@ -141,6 +145,7 @@ func (q *requestQueue) removeOldestRequest() {
 }
 
 // getSlowRequest reports whether the oldest request has waited for probeInterval and its size can explain the wait.
+// startTime is zero without a request.
 func (q *requestQueue) getSlowRequest() (startTime time.Time, isInTransit bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

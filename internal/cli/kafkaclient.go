@@ -87,7 +87,9 @@ func (c *connectionFlags) listBrokers(ctx context.Context, servers []string) (br
 
 // getKafkaOptions returns the client options for the flags, after loadBrokers.
 func (c *connectionFlags) getKafkaOptions() []kgo.Opt {
-	options := []kgo.Opt{kgo.SeedBrokers(c.brokers...), kgo.ClientID("pacelog"), kgo.Dialer(c.dialKafka), kgo.MetadataMinAge(retryInterval)}
+	options := []kgo.Opt{
+		kgo.SeedBrokers(c.brokers...), kgo.ClientID("pacelog"), kgo.Dialer(c.dialKafka), kgo.MetadataMinAge(retryInterval), kgo.WithHooks(&c.transfers),
+	}
 	if c.user != "" {
 		options = append(options, kgo.SASL(scram.Auth{User: c.user, Pass: c.password}.AsSha256Mechanism()))
 	}

@@ -3,6 +3,8 @@ package cli
 import (
 	"sync"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
 )
 
 const (
@@ -12,12 +14,29 @@ const (
 	transferAttemptCount = 3
 )
 
-// transferMonitor distinguishes a slow link from a cluster that does not answer.
+// transferMonitor distinguishes a slow link or a quota from a cluster that does not answer.
 type transferMonitor struct {
 	mutex           sync.Mutex
 	answerTime      time.Time     // the latest argument of hasTimedOut
 	activeTime      time.Time     // of the latest progress of a slow transfer
 	longestDuration time.Duration // of the slow transfers that made progress since answerTime changed
+	pauseEndTime    time.Time     // of the pauses that nodes have imposed for a quota
+}
+
+// OnBrokerThrottle implements kgo.HookBrokerThrottle.
+func (m *transferMonitor) OnBrokerThrottle(_ kgo.BrokerMetadata, pause time.Duration, _ bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if endTime := time.Now().Add(pause); endTime.After(m.pauseEndTime) {
+		m.pauseEndTime = endTime
+	}
+}
+
+// isPaused reports that a node may be leaving requests unread for a quota.
+func (m *transferMonitor) isPaused() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return time.Now().Before(m.pauseEndTime)
 }
 
 // recordProgress notes that bytes of the message whose transfer began at startTime have been sent or received.
@@ -29,19 +48,19 @@ func (m *transferMonitor) recordProgress(startTime time.Time) {
 	}
 }
 
-// getIdleDuration returns the time since a slow transfer made progress.
+// getIdleDuration returns the time since a slow transfer made progress or a pause ended.
 func (m *transferMonitor) getIdleDuration() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return time.Since(m.activeTime)
+	return min(time.Since(m.activeTime), time.Since(m.pauseEndTime))
 }
 
-// hasTimedOut reports whether timeout has passed since both answerTime and the last progress of a slow transfer.
+// hasTimedOut reports whether timeout has passed since answerTime, the last pause and the last progress of a slow transfer.
 // The extension is at most transferAttemptCount times the longest transfer, so endless retries time out too.
 func (m *transferMonitor) hasTimedOut(answerTime time.Time, timeout time.Duration) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	overdueDuration := time.Since(answerTime) - timeout
+	overdueDuration := min(time.Since(answerTime), time.Since(m.pauseEndTime)) - timeout
 	if overdueDuration > 0 {
 		return time.Since(m.activeTime) > timeout || overdueDuration > transferAttemptCount*m.longestDuration
 	}

@@ -81,6 +81,7 @@ type connection struct {
 	// sessionMemory covers fetchSession between requests too.
 	sessionMemory memory.Reservation
 	fetchSession  fetchSession
+	fetchTurn     fetchTurn
 	// uploadMemory is the reservation that is receiving a request of uploadBytes, or nil.
 	uploadMemory *memory.Reservation
 	uploadBytes  int

@@ -113,13 +113,14 @@ func (c *call) handleFetch(request *kmsg.FetchRequest) error {
 	})
 	c.waitForSuccessors(groups)
 	c.delayReturnToLeader(request, groups)
+	throttleMillis := c.chargeFetch(groups)
 	listed := c.fetchSession.omitUnchanged(request, plan.partitions, groups)
 	copiedBytes += len(listed)*fetchPartitionBytes + len(request.Topics)*fetchTopicBytes
 	if copiedBytes > maxLoopResponseBytes {
 		c.socket.LeaveLoop()
 	}
 	c.output.borrowBuffer(copiedBytes)
-	c.encodeFetch(request, listed, groups)
+	c.encodeFetch(request, listed, groups, throttleMillis)
 	c.output.retainedBytes = c.output.sharedBytes
 	if c.ctx.Err() == nil { // otherwise awaitRead may have left the read with the node
 		plan.release()
@@ -312,9 +313,9 @@ func countEncodedBytes(groups []node.GroupRead) (copiedBytes, sharedBytes int) {
 	return copiedBytes, sharedBytes
 }
 
-func (c *call) encodeFetch(request *kmsg.FetchRequest, partitions []fetchPartition, groups []node.GroupRead) {
+func (c *call) encodeFetch(request *kmsg.FetchRequest, partitions []fetchPartition, groups []node.GroupRead, throttleMillis int32) {
 	e := c.output
-	e.writeInt32(c.chargeFetch(groups)) // throttle time
+	e.writeInt32(throttleMillis)
 	if c.version >= 7 {
 		e.writeInt16(0) // error code
 		e.writeInt32(c.fetchSession.id)
