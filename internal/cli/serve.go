@@ -47,6 +47,7 @@ SIGTERM transfers leadership to other nodes, then exits with code 0.`,
 	flags.Var((*nodeID)(&config.NodeID), "node-id", "unique `number` of this node, from 0 to 65535 (required)")
 	flags.StringArrayVar(&dataDirectories, "data-dir", nil, "existing `directory` for this node's data (required); repeat it for each disk")
 	flags.StringSliceVar(&config.AbandonedDirectories, "abandon-data-dir", nil, "`IDs` of missing data directories to give up; the node then rebuilds its replicas")
+	flags.BoolVar(&config.AbandonsVolume, "abandon-volume", false, "rebuild in an empty data directory although the cluster knows it on a volume that is not mounted")
 	flags.StringVar(&config.Rack, "rack", "", "`name` of the failure domain; replicas are spread over racks")
 	flags.StringSliceVar(&config.Seeds, "seeds", nil, "advertised peer `addresses` of a few nodes, the same on every node (default: this node alone)")
 	flags.Var((*clusterID)(&config.Cluster), "cluster-id", "`ID` that 'cluster init' printed; the node then joins no other cluster and never founds one")

@@ -26,6 +26,7 @@ type (
 	Traffic           = stats.Traffic
 	Config            = process.Config
 	Experiments       = process.Experiments
+	Mount             = process.Mount
 	PeerAddresses     = peers.Addresses
 	CallResult        = rpc.Result
 	CallHandler       = rpc.Handler

@@ -178,6 +178,13 @@ func (n events) FenceIncarnation(lineage datadir.Lineage, cause string) {
 	n.directory.StoreFence(lineage, cause, n.requestRestart)
 }
 
+// RefuseStart stops a node that must not join its cluster.
+func (n events) RefuseStart(err error) {
+	n.stopComponents()
+	n.err = err
+	close(n.failed)
+}
+
 func (n events) requestRestart(err error) {
 	n.err = ErrRestart
 	if err != nil {

@@ -45,13 +45,15 @@ type testCluster struct {
 }
 
 type testMember struct {
-	cluster *testCluster
-	id      ids.Node
-	rack    string
-	fs      *memfs.FS
-	loop    *looptest.Loop
-	node    *Node
-	handler transport.Handler
+	mount          Mount
+	abandonsVolume bool
+	cluster        *testCluster
+	id             ids.Node
+	rack           string
+	fs             *memfs.FS
+	loop           *looptest.Loop
+	node           *Node
+	handler        transport.Handler
 	// maxClusterVersion and expectedCluster configure the next start.
 	maxClusterVersion version.Cluster
 	expectedCluster   ids.Cluster
@@ -115,6 +117,7 @@ func (m *testMember) open() (err error) {
 	m.node, err = Open(Config{
 		ID: m.id, Rack: m.rack, DataDirectory: "/", Seeds: testSeeds, MemoryLimitBytes: m.cluster.memoryBytes,
 		MaxClusterVersion: m.maxClusterVersion, Cluster: m.expectedCluster, HasAuthentication: m.cluster.hasAuthentication,
+		Mounts: map[string]Mount{"/": m.mount}, AbandonsVolume: m.abandonsVolume,
 		Experiments: Experiments{ShardCount: 2*int(m.id) - 1, ShardWorkPerThread: 1},
 		PeerAddress: fmt.Sprint(m.id), KafkaAddress: fmt.Sprint("kafka:", m.id), HTTPAddress: fmt.Sprint("http:", m.id),
 	}, Environment{Loop: nodeLoop, FS: m.fs, Network: m, Random: rand.New(rand.NewPCG(uint64(m.id), m.cluster.openCount)), Logger: slog.New(slog.DiscardHandler)})

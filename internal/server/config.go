@@ -36,7 +36,8 @@ type Config struct {
 	Rack                   string
 	DataDirectory          string
 	OtherDataDirectories   []string
-	AbandonedDirectories   []string    // IDs
+	AbandonedDirectories   []string // IDs
+	AbandonsVolume         bool
 	Seeds                  []string    // empty means this node alone
 	Cluster                ids.Cluster // 0 permits any
 	KafkaAddress           string

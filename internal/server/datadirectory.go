@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"pacelog/internal/node"
 	"pacelog/internal/storage/vfs"
 )
 
@@ -34,6 +35,7 @@ func lockDataDirectory(path string) (*os.File, error) {
 type lockedDirectories struct {
 	files         vfs.FS // stays on their volumes
 	fileSystemIDs map[string]uint64
+	mounts        map[string]node.Mount
 	unlock        func()
 }
 
@@ -52,7 +54,7 @@ func lockDataDirectories(config *Config) (_ *lockedDirectories, err error) {
 		}
 		config.DataDirectory, config.OtherDataDirectories = paths[0], paths[1:]
 	}
-	fileSystemIDs := map[string]uint64{}
+	fileSystemIDs, mounts := map[string]uint64{}, map[string]node.Mount{}
 	for _, path := range config.listDataDirectories() {
 		lock, err := lockDataDirectory(path)
 		var status unix.Stat_t
@@ -63,9 +65,10 @@ func lockDataDirectories(config *Config) (_ *lockedDirectories, err error) {
 			unlockAll()
 			return nil, err
 		}
+		mounts[filepath.Clean(path)] = readMount(lock)
 		fileSystemIDs[path] = uint64(status.Dev) //nolint:unconvert // Dev is an int32 on macOS
 	}
-	return &lockedDirectories{vfs.NewPinnedOS(locks), fileSystemIDs, unlockAll}, nil
+	return &lockedDirectories{vfs.NewPinnedOS(locks), fileSystemIDs, mounts, unlockAll}, nil
 }
 
 // resolveDataDirectories returns the absolute paths. It leaves a missing directory to lockDataDirectory.

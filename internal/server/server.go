@@ -37,12 +37,12 @@ const (
 )
 
 type server struct {
-	fileSystemIDs map[string]uint64 // by data directory
-	config        Config
-	dependencies  Dependencies
-	certificates  *auth.Certificates  // nil without TLS
-	tokens        *auth.TokenVerifier // nil without an issuer
-	auditLog      *audit.Log
+	directories  *lockedDirectories
+	config       Config
+	dependencies Dependencies
+	certificates *auth.Certificates  // nil without TLS
+	tokens       *auth.TokenVerifier // nil without an issuer
+	auditLog     *audit.Log
 }
 
 // Run serves until ctx is done, then transfers leadership away and returns nil. It sets the process's
@@ -76,7 +76,7 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) error {
 		return err
 	}
 	defer locked.unlock()
-	s.fileSystemIDs, s.dependencies.FS = locked.fileSystemIDs, cmp.Or(dependencies.FS, locked.files)
+	s.directories, s.dependencies.FS = locked, cmp.Or(dependencies.FS, locked.files)
 	closeAuditLog, err := s.openAuditLog()
 	if err != nil {
 		return err
@@ -117,7 +117,8 @@ func (s *server) runNode(ctx context.Context) error {
 	wait := damageWait{logger: logger, isSoleNode: len(seeds) == 1 && seeds[0] == config.AdvertisedPeerAddress}
 	n, err := node.Open(node.Config{
 		ID: config.NodeID, Rack: config.Rack, DataDirectory: config.DataDirectory, Seeds: seeds, Cluster: config.Cluster,
-		OtherDataDirectories: config.OtherDataDirectories, AbandonedDirectories: config.AbandonedDirectories, FileSystemIDs: s.fileSystemIDs,
+		OtherDataDirectories: config.OtherDataDirectories, AbandonedDirectories: config.AbandonedDirectories,
+		FileSystemIDs: s.directories.fileSystemIDs, Mounts: s.directories.mounts, AbandonsVolume: config.AbandonsVolume,
 		PeerAddress: config.AdvertisedPeerAddress, KafkaAddress: config.AdvertisedKafkaAddress, HTTPAddress: config.AdvertisedHTTPAddress,
 		MemoryLimitBytes: config.MemoryLimitBytes, Version: version.Get(), Experiments: s.dependencies.Experiments,
 		HasAuthentication: s.certificates != nil, ExternalKafkaAddress: config.AdvertisedExternalKafkaAddress,

@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
 	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/process"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
 	"pacelog/internal/wire"
@@ -49,7 +50,6 @@ type Network interface {
 type Directory interface {
 	DescribeSelf() controller.Node
 	GetBoot() datadir.Boot
-	GetBoots() []datadir.Boot
 	GetCluster() ids.Cluster
 	GetClusterVersion() version.Cluster
 	GetExpectedCluster() ids.Cluster
@@ -74,9 +74,12 @@ type Rollback interface {
 	GetContradictedBootID(p *Peer) uint64
 	GetKnownAddress(p *Peer) string
 	GetKnownIncarnation(p *Peer) ids.Incarnation
+	GetKnownMount(p *Peer) process.Mount
 	IsVerifyingBoot(p *Peer) bool
+	ListBootsFor(p *Peer) []datadir.Boot
 	ObserveSequence(p *Peer, sequence uint64)
 	RecordConfirmation(p *Peer)
+	RecordMount(p *Peer, mount process.Mount)
 	VerifyBoot(p *Peer, boots []datadir.Boot, isCopy bool)
 	WasCopy() bool
 }
@@ -114,5 +117,6 @@ type Events interface {
 	HandleLivenessChange(p *Peer)
 	HandlePeerMessage(p *Peer, lane transport.Lane, kind byte, r *wire.Reader)
 	HandlePeerRestart(p *Peer)
+	RefuseStart(err error)
 	ResetIncarnation(cause string)
 }

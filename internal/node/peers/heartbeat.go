@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
 	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/process"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
 	"pacelog/internal/wire"
@@ -24,6 +25,10 @@ type handshake struct {
 	Lineage           datadir.Lineage   `json:"lineage,omitempty"`
 	IsCopy            bool              `json:"is_copy,omitempty"` // when this boot started
 	MaxClusterVersion version.Cluster   `json:"max_cluster_version,omitempty"`
+	// Mount is the sender's, and ExpectedMount the one that the sender last knew the receiver to have.
+	Mount          process.Mount `json:"mount,omitzero"`
+	ExpectedMount  process.Mount `json:"expected_mount,omitzero"`
+	AbandonsVolume bool          `json:"abandons_volume,omitempty"`
 }
 
 func (t *Table) SendHeartbeat(p *Peer) {
@@ -46,10 +51,11 @@ func (t *Table) SendHeartbeat(p *Peer) {
 	needsHandshake := !p.HasAcceptedBoot || p.LastHeard == 0 || p.Cluster != t.Directory.GetCluster()
 	w.PutBool(needsHandshake)
 	if needsHandshake {
-		datadir.EncodeBoots(&w, t.Directory.GetBoots())
+		datadir.EncodeBoots(&w, t.Rollback.ListBootsFor(p))
 		own := handshake{
 			Description: t.Directory.DescribeSelf(), IsCopy: t.Rollback.WasCopy(), Lineage: t.Directory.GetIdentity().Lineage,
 			MaxClusterVersion: t.GetMaxClusterVersion(),
+			Mount:             t.Config.GetMount(), ExpectedMount: t.Rollback.GetKnownMount(p), AbandonsVolume: t.Config.AbandonsVolume,
 		}
 		if p.BootID != 0 && p.Cluster == 0 && t.Metadata.MayShareBootstrap(p) {
 			own.Bootstrap = t.Directory.GetIdentity().Bootstrap
@@ -86,7 +92,7 @@ func (t *Table) handleHeartbeat(p *Peer, bootID uint64, peerVersion version.Clus
 		return
 	}
 	p.lastReceipt = t.Now()
-	if !t.checkLineage(p, cluster, boots != nil, received.Lineage) {
+	if !t.checkMounts(p, cluster, &received) || !t.checkLineage(p, cluster, boots != nil, received.Lineage) {
 		return
 	}
 	if contradictedBootID == t.Directory.GetBoot().ID {
@@ -126,6 +132,18 @@ func (t *Table) handleHeartbeat(p *Peer, bootID uint64, peerVersion version.Clus
 	}
 }
 
+// checkMounts keeps a node without a cluster out of one that knows it with a volume which is not mounted now.
+func (t *Table) checkMounts(p *Peer, cluster ids.Cluster, received *handshake) bool {
+	own := t.Config.GetMount()
+	if cluster != 0 && t.Directory.GetCluster() == 0 && !t.Config.AbandonsVolume && own.IsBareMountPointOf(received.ExpectedMount) {
+		t.Events.RefuseStart(fmt.Errorf("data directory %s holds no data of the cluster, and its volume seems not to be mounted: node %d knows "+
+			"it with directory %s of a file system at %s, but it has %s at %s; mount the volume, or add --abandon-volume if the node "+
+			"is to rebuild its replicas here", t.Config.DataDirectory, p.ID, received.ExpectedMount.Root, received.ExpectedMount.Point, own.Root, own.Point))
+		return false
+	}
+	return cluster != 0 || t.Directory.GetCluster() == 0 || received.AbandonsVolume || !received.Mount.IsBareMountPointOf(t.Rollback.GetKnownMount(p))
+}
+
 // acceptBoot checks a peer's new boot against its recorded WAL position.
 func (t *Table) acceptBoot(p *Peer, received handshake, boots []datadir.Boot) bool {
 	description, current := received.Description, boots[len(boots)-1]
@@ -141,6 +159,7 @@ func (t *Table) acceptBoot(p *Peer, received handshake, boots []datadir.Boot) bo
 	p.maxClusterVersion = received.MaxClusterVersion
 	p.Link.Incarnation = description.Incarnation
 	p.Link.Session++
+	t.Rollback.RecordMount(p, received.Mount)
 	t.Rollback.VerifyBoot(p, boots, received.IsCopy)
 	t.Events.HandlePeerRestart(p)
 	return true

@@ -28,6 +28,10 @@ type Config struct {
 	OtherDataDirectories []string
 	// FileSystemIDs has equal values for the data directories that share their capacity. It may be nil.
 	FileSystemIDs map[string]uint64
+	// Mounts has the mount of each data directory. It may be nil.
+	Mounts map[string]Mount
+	// AbandonsVolume lets an empty node join although its peers know its data directory on a volume that it lacks now.
+	AbandonsVolume bool
 	// AbandonedDirectories are the IDs of the data directories that the node may start without.
 	AbandonedDirectories []string
 	// ExternalKafkaAddress is empty unless the node has a second Kafka listener.

@@ -6,14 +6,27 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/raft"
+	"pacelog/internal/version"
 )
 
 // RecordConfirmation notes that p has found no contradiction in this node's boot.
 func (d *Detector) RecordConfirmation(p *peers.Peer) {
-	getPeerState(p).confirmingIncarnation = p.Link.Incarnation
+	state, bootNumber := getPeerState(p), d.Directory.GetBoot().Number
+	if state.confirmingIncarnation = p.Link.Incarnation; state.confirmedBootNumber != bootNumber {
+		// The history keeps the first boot in any case.
+		if state.confirmedBootNumber = bootNumber; bootNumber > 1 && d.Directory.GetClusterVersion() >= version.Cluster6 {
+			d.savePosition(p)
+		}
+	}
+}
+
+// ListBootsFor returns the history that p checks against its position.
+func (d *Detector) ListBootsFor(p *peers.Peer) []datadir.Boot {
+	return datadir.SelectBoots(d.Directory.GetBoots(), getPeerState(p).confirmedBootNumber)
 }
 
 // isBootConfirmed also tries the announced voters, the placed ones, and those of the longest polled log. The replica's

@@ -44,7 +44,7 @@ type Network interface {
 // Directory is implemented by datadir.Directory.
 type Directory interface {
 	ListIncarnationDirectories() ([]string, error)
-	AddBoot(replayed []datadir.Boot, startSequence uint64)
+	AddBoot(replayed []datadir.Boot, startSequence uint64, confirmedNumbers []uint64)
 	GetBoot() datadir.Boot
 	GetBoots() []datadir.Boot
 	GetClusterVersion() version.Cluster

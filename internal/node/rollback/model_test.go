@@ -18,6 +18,7 @@ import (
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/raft"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
@@ -62,6 +63,9 @@ type model struct {
 }
 
 func (m *model) GetBoot() datadir.Boot { return datadir.Boot{Number: 2} }
+
+// GetClusterVersion returns one at which a confirmation is not saved, because the model has no WAL.
+func (m *model) GetClusterVersion() version.Cluster { return version.Cluster5 }
 
 func (m *model) FindRoute(ids.Group) *routing.Route { return nil }
 

@@ -43,7 +43,8 @@ func (w *peerWALPosition) contradicts(incarnation ids.Incarnation, boots []datad
 	}
 	i := slices.IndexFunc(boots, func(b datadir.Boot) bool { return b.Number == w.bootNumber })
 	if i < 0 {
-		return w.bootNumber > boots[0].Number // otherwise the history no longer reaches back that far
+		// The history starts no later than the newest boot that this node has confirmed; see datadir.SelectBoots.
+		return w.bootNumber > boots[0].Number
 	}
 	return boots[i].ID != w.bootID || (i+1 < len(boots) && w.sequence >= boots[i+1].StartSequence)
 }
@@ -122,8 +123,8 @@ func (d *Detector) replacePosition(p *peers.Peer, replacement peerWALPosition) {
 func (d *Detector) CheckBoot(p *peers.Peer, incarnation ids.Incarnation, boots []datadir.Boot) bool {
 	state := getPeerState(p)
 	position, current := state.selectPosition(incarnation), boots[len(boots)-1]
-	// A node that cannot store its reset restarts until boots no longer reaches back to the position. Before that, the
-	// position decides: a boot is also contradicted if a later one has merely superseded it.
+	// Before version.Cluster6, a node that cannot store its reset restarts until boots no longer reaches back to the position.
+	// Until then the position decides: a boot is also contradicted if a later one has merely superseded it.
 	inheritsContradiction := position.incarnation == incarnation && position.bootNumber < boots[0].Number &&
 		slices.ContainsFunc(boots, func(b datadir.Boot) bool { return b.ID == state.contradictedBootID })
 	if position.contradicts(incarnation, boots) || current.ID == state.contradictedBootID || inheritsContradiction {

@@ -13,22 +13,22 @@ import (
 
 // Records is the durable state of this package, as a replay of the WAL finds it.
 type Records struct {
-	boots      []datadir.Boot
-	positions  map[ids.Node]peerWALPosition
-	superseded map[ids.Node][]peerWALPosition
+	boots     []datadir.Boot
+	positions map[ids.Node]peerWALPosition
+	fields    map[ids.Node]positionFields
 }
 
 // ApplyRecord takes a RecordNodeState, RecordPeerPosition or RecordPeerSequences. An error is left in its body.
 func (r *Records) ApplyRecord(record walwriter.Record) {
 	if r.positions == nil {
-		r.positions, r.superseded = map[ids.Node]peerWALPosition{}, map[ids.Node][]peerWALPosition{}
+		r.positions, r.fields = map[ids.Node]peerWALPosition{}, map[ids.Node]positionFields{}
 	}
 	switch body := record.Body; record.Kind {
 	case walwriter.RecordNodeState:
 		r.boots = datadir.DecodeBoots(body)
 	case walwriter.RecordPeerPosition:
 		r.positions[ids.Node(record.ID)] = decodePosition(body)
-		r.superseded[ids.Node(record.ID)] = decodeSuperseded(body)
+		r.fields[ids.Node(record.ID)] = decodePositionFields(body)
 	case walwriter.RecordPeerSequences:
 		for len(body.Buffer) > 0 && body.Err == nil {
 			id, sequence := ids.Node(body.GetUint()), body.GetUint()
@@ -46,12 +46,14 @@ func (d *Detector) RestoreState(directory string, lastSequence uint64, replayed 
 	if err := d.openMarker(directory, lastSequence, replayed.boots); err != nil {
 		return err
 	}
-	d.Directory.AddBoot(replayed.boots, lastSequence+1)
+	var confirmedNumbers []uint64
 	for _, id := range slices.Sorted(maps.Keys(replayed.positions)) {
 		p := d.Peers.EnsurePeer(id)
-		getPeerState(p).position, getPeerState(p).superseded = replayed.positions[id], replayed.superseded[id]
+		getPeerState(p).position, getPeerState(p).positionFields = replayed.positions[id], replayed.fields[id]
 		getPeerState(p).savedSequence = replayed.positions[id].sequence
+		confirmedNumbers = append(confirmedNumbers, replayed.fields[id].confirmedBootNumber)
 	}
+	d.Directory.AddBoot(replayed.boots, lastSequence+1, confirmedNumbers)
 	return nil
 }
 
@@ -59,8 +61,19 @@ func (d *Detector) RestoreState(directory string, lastSequence uint64, replayed 
 func (d *Detector) SaveState() {
 	datadir.EncodeBoots(d.WAL.BeginRecord(walwriter.RecordNodeState, 0), d.Directory.GetBoots())
 	d.WAL.EndRecord(false)
+	d.savedVersion = d.Directory.GetClusterVersion()
 	for _, p := range d.Peers.ListPeers() {
 		d.savePosition(p)
+	}
+}
+
+// saveNewFields follows a join or a finalization that permits the fields of version.Cluster6. The next WAL write takes them.
+func (d *Detector) saveNewFields() {
+	if d.savedVersion < version.Cluster6 && d.Directory.GetClusterVersion() >= version.Cluster6 {
+		d.savedVersion = d.Directory.GetClusterVersion()
+		for _, p := range d.Peers.ListPeers() {
+			d.writePosition(p, true)
+		}
 	}
 }
 
@@ -69,15 +82,16 @@ func (d *Detector) HasUnsavedPositions() bool {
 }
 
 func (d *Detector) savePosition(p *peers.Peer) {
-	state := getPeerState(p)
-	if state.position.incarnation != 0 {
+	d.writePosition(p, false)
+	getPeerState(p).savedSequence = getPeerState(p).position.sequence
+}
+
+func (d *Detector) writePosition(p *peers.Peer, isLazy bool) {
+	if state := getPeerState(p); state.position.incarnation != 0 {
 		w := d.WAL.BeginRecord(walwriter.RecordPeerPosition, uint64(p.ID))
 		state.position.encode(w)
-		if d.Directory.GetClusterVersion() >= version.Cluster5 {
-			encodeSuperseded(w, state.superseded)
-		}
-		d.WAL.EndRecord(false)
-		state.savedSequence = state.position.sequence
+		state.encode(w, d.Directory.GetClusterVersion())
+		d.WAL.EndRecord(isLazy)
 	}
 }
 

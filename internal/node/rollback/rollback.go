@@ -2,6 +2,7 @@
 // feed the state machine in replica_state.go:
 //   - peer_position.go: peers remember how far this node's WAL was durable, and confirm or contradict its boot.
 //   - superseded.go lets a disk return after a start without it.
+//   - mount.go keeps a node out that starts on the bare mount point of its volume.
 //   - vote_floor.go covers the writes that no peer has heard of.
 //   - planned_leader.go uses its polls to spread the leaders after a restart of whole groups.
 //   - marker.go recognises a copied directory, for which a majority's confirmation is not enough.
@@ -16,6 +17,7 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/process"
+	"pacelog/internal/version"
 )
 
 // Detector runs the checks for this node, and for its peers' boots.
@@ -28,7 +30,9 @@ type Detector struct {
 	voterPolling   voterPolling
 	floorTransfers floorTransfers
 	// advancedPeers includes every peer with an unsaved sequence.
-	advancedPeers   []*peers.Peer
+	advancedPeers []*peers.Peer
+	// savedVersion is the cluster version at which the positions were last saved together.
+	savedVersion    version.Cluster
 	historyStep     int
 	observedCatalog *controller.Catalog
 }
@@ -50,9 +54,9 @@ func getState(g *group.Group) *groupState { return groupKey.Get(g.Attachments) }
 
 // peerState is this package's state for one peer.
 type peerState struct {
+	positionFields
 	position           peerWALPosition
-	previousPosition   peerWALPosition   // before bootID was accepted
-	superseded         []peerWALPosition // of earlier incarnations that may return, oldest first
+	previousPosition   peerWALPosition // before bootID was accepted
 	savedSequence      uint64
 	hasAdvanced        bool // is in advancedPeers
 	contradictedBootID uint64
@@ -77,6 +81,7 @@ func (d *Detector) StartChecks() {
 }
 
 func (d *Detector) TickChecks() {
+	d.saveNewFields()
 	d.tickMarker()
 	d.tickVoteFloors()
 	d.tickDivergence()

@@ -6,7 +6,6 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/raft"
-	"pacelog/internal/wire"
 )
 
 // A node can start before its volume is mounted, so a disk that another has superseded may return. Each incarnation is
@@ -15,11 +14,7 @@ import (
 //
 // A superseded incarnation is also in the retired list of the current position, so whoever lacks its position refuses it.
 
-const (
-	maxSupersededCount = maxRetiredCount / 2
-	// tagSuperseded is a field of RecordPeerPosition, from version.Cluster5.
-	tagSuperseded = 1
-)
+const maxSupersededCount = maxRetiredCount / 2
 
 // selectPosition returns the position that a boot of incarnation must not contradict.
 func (s *peerState) selectPosition(incarnation ids.Incarnation) *peerWALPosition {
@@ -61,26 +56,6 @@ func (s *peerState) setPosition(next peerWALPosition) {
 		s.superseded = slices.Delete(s.superseded, index, index+1)
 	}
 	s.position = next
-}
-
-func encodeSuperseded(w *wire.Writer, positions []peerWALPosition) {
-	w.PutField(tagSuperseded, func(field *wire.Writer) {
-		for _, position := range positions {
-			position.encode(field)
-		}
-	})
-}
-
-func decodeSuperseded(r *wire.Reader) (positions []peerWALPosition) {
-	for tag, field := range r.GetFields() {
-		if tag != tagSuperseded {
-			field.Fail()
-		}
-		for len(field.Buffer) > 0 && field.Err == nil {
-			positions = append(positions, decodePosition(field))
-		}
-	}
-	return positions
 }
 
 // ObserveMembership takes a committed membership before the route of its group has it. A recovery has taken the
