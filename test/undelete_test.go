@@ -127,3 +127,21 @@ func TestOneTopicIsRestoredIntoARunningCluster(t *testing.T) {
 	require.Equal(t, "after the backup\n", cluster.MustRun("", "consume", "other"))
 	createBackup(t, cluster, directory)
 }
+
+func TestRestoredTopicExceedsTheTermsOfAnEarlierRestore(t *testing.T) {
+	t.Parallel()
+	cluster, directory := testcluster.Start(t, testcluster.Options{NodeCount: 1}), t.TempDir()
+	cluster.CreateTopic(api.CreateTopicRequest{Name: "shipments", GroupCount: 1})
+	cluster.MustRun("a\n", "produce", "shipments")
+	createBackup(t, cluster, directory)
+	var previousTerm uint64
+	for range 2 {
+		cluster.MustRun("", "topic", "delete", "shipments", "--purge", "--force")
+		restoreBackup(cluster, directory, "--topic", "shipments")
+		cluster.MustRun("b\n", "produce", "shipments")
+		groups, err := cluster.GetClient().ListGroups(t.Context(), "shipments")
+		require.NoError(t, err)
+		require.Greater(t, groups.Groups[0].Term, previousTerm)
+		previousTerm = groups.Groups[0].Term
+	}
+}

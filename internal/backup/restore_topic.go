@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"slices"
 
+	"pacelog/internal/api"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 )
 
 // ErrTopicAlreadyRestored means that an earlier Restore of the same topic and backup has finished.
@@ -30,6 +32,9 @@ func (r *restoration) restoreTopic(ctx context.Context, options RestoreOptions) 
 	for _, id := range source.Groups {
 		step.EndOffsets = append(step.EndOffsets, r.manifest.Groups[id].Offsets.End)
 	}
+	if step.Source.RestoredOwners, err = r.translateOwners(ctx, &source, step.EndOffsets); err != nil {
+		return nil, err
+	}
 	placement, err := r.runStep(ctx, controller.RestoreStep{Topic: step})
 	if err != nil {
 		return nil, err
@@ -47,6 +52,18 @@ func (r *restoration) restoreTopic(ctx context.Context, options RestoreOptions) 
 	step.IsFinish = true
 	_, err = r.runStep(ctx, controller.RestoreStep{Topic: step})
 	return r.manifest.summarize(r.copiedBytes.Load()), err
+}
+
+// translateOwners returns nil for a cluster below version.Cluster6, whose nodes may refuse the field.
+func (r *restoration) translateOwners(ctx context.Context, source *controller.Topic, ends []int64) (*controller.RestoredOwners, error) {
+	if len(r.catalog.RevokedOwners) == 0 && source.RestoredOwners == nil {
+		return nil, nil
+	}
+	target, err := retryRequest(ctx, r.cluster, func() (*api.BackupCatalog, error) { return r.cluster.Client.GetBackupCatalog(ctx) })
+	if err != nil || target.ClusterVersion < version.Cluster6 {
+		return nil, err
+	}
+	return controller.TranslateOwners(&r.catalog, source, target.RevokedOwners, ends), nil
 }
 
 // selectGroups returns a view of the backup whose manifest has only groups.

@@ -173,7 +173,7 @@ func planRestoreStep(catalog *Catalog, view View, step *RestoreStep) ([]batch.Re
 		if err != nil {
 			return nil, err
 		}
-		maps.Copy(overrides, catalog.SettingOverrides)
+		maps.Copy(overrides, recordRestoredTerms(catalog, view, catalog.GetGroupIDs()))
 		state.IsFinished, state.FinishMillis = true, view.TimeMillis
 		return []batch.Record{newRestoreRecord(overrides, state)}, nil
 	case len(step.Quotas) > 0:
@@ -278,6 +278,7 @@ func (l *layout) placeRestoredTopic(view View, saved Topic, groups []*placedGrou
 		return nil, err
 	}
 	topic.ID, topic.Groups, topic.PreviousGroupCounts = saved.ID, saved.Groups, saved.PreviousGroupCounts
+	topic.InheritedEnds, topic.RestoredOwners = saved.InheritedEnds, saved.RestoredOwners
 	if err := l.checkCapacity(topic, len(groups)); err != nil {
 		return nil, err
 	}

@@ -96,6 +96,12 @@ type Topic struct {
 	Restore *TopicRestore `json:"restore,omitempty"`
 	// InheritedEnds holds, by partition, the offset below which the records were restored from a topic of another name.
 	InheritedEnds []int64 `json:"inherited_ends,omitempty"`
+	// RestoredOwners is nil unless the topic's named producers come from a cluster with other revocations.
+	RestoredOwners *RestoredOwners `json:"restored_owners,omitempty"`
+	// PublicationGroup is the group ID, which no group has, that the topic's last undeletion or restore has consumed.
+	PublicationGroup ids.Group `json:"publication_group,omitzero"`
+	// PreviousTerm is a term of an earlier topic of this name, which the groups of an undeleted or restored one must exceed.
+	PreviousTerm uint64 `json:"previous_term,omitzero"`
 	// Generations holds raft.GetGeneration of the groups that were recovered at version.Cluster4. It is only read.
 	Generations map[ids.Group]uint64 `json:"generations,omitempty"`
 }

@@ -30,6 +30,8 @@ const (
 type TopicDeletion struct {
 	DeletedMillis int64 `json:"deleted_ms"`
 	PurgeMillis   int64 `json:"purge_ms"`
+	// Term is the highest that the topic and its predecessors were known to have reached.
+	Term uint64 `json:"term,omitzero"`
 }
 
 // DeletedTopic selects among the hidden topics that had Name, for an undeletion or a purge.
@@ -112,7 +114,7 @@ func newDeletedTopicRecord(topic *Topic, deletion TopicDeletion) batch.Record {
 }
 
 // planPublication gives a hidden topic its public name.
-func planPublication(catalog *Catalog, hidden *Topic) ([]batch.Record, *Error) {
+func planPublication(catalog *Catalog, view View, hidden *Topic) ([]batch.Record, *Error) {
 	topic := *hidden
 	topic.Name, topic.Config.IsSealed, topic.Deletion = hidden.GetPublicName(), false, nil
 	if catalog.Topics[topic.Name] != nil {
@@ -121,7 +123,8 @@ func planPublication(catalog *Catalog, hidden *Topic) ([]batch.Record, *Error) {
 	if err := catalog.CheckNameIsFree(topic.Name); err != nil {
 		return nil, err
 	}
-	return []batch.Record{newRecord(kindTopic, hidden.Name, nil), newTopicRecord(&topic)}, nil
+	records := markPublication(catalog, view, hidden, &topic)
+	return append(records, newRecord(kindTopic, hidden.Name, nil), newTopicRecord(&topic)), nil
 }
 
 func (c *Catalog) findDeletedTopics(selection *DeletedTopic) []*Topic {
@@ -138,12 +141,12 @@ func (d *DeletedTopic) newNotFoundError() *Error {
 	return newError(CodeNotFound, "no deleted topic %s is kept; it was not deleted, or has been purged or undeleted", description)
 }
 
-func planUndeleteTopic(catalog *Catalog, selection *DeletedTopic) ([]batch.Record, *Error) {
+func planUndeleteTopic(catalog *Catalog, view View, selection *DeletedTopic) ([]batch.Record, *Error) {
 	topics := catalog.findDeletedTopics(selection)
 	if len(topics) == 0 {
 		return nil, selection.newNotFoundError()
 	}
-	return planPublication(catalog, topics[len(topics)-1])
+	return planPublication(catalog, view, topics[len(topics)-1])
 }
 
 // planPurgeTopic without an ID only abandons the restore of that name, if there is one. The deleted topics of that name

@@ -41,11 +41,11 @@ func TestUndeletionNeedsAFreeNameAndTakesTheLastTopic(t *testing.T) {
 	require.ErrorContains(t, refusal, "may still acknowledge appends")
 	m.apply(PlanNameRelease(m.catalog, *m.catalog.FindDeletion("events"), time.Now()))
 	m.runCommand(undeletion)
-	require.Equal(t, second, m.catalog.Topics["events"])
+	require.Equal(t, second, m.catalog.Topics["events"].omitGenerations())
 
 	m.deleteUndoably("events")
 	m.runCommand(Command{UndeleteTopic: &DeletedTopic{Name: "events", ID: first.ID}})
-	require.Equal(t, first, m.catalog.GetTopicByID(first.ID))
+	require.Equal(t, first, m.catalog.GetTopicByID(first.ID).omitGenerations())
 	require.Equal(t, "events:1", m.catalog.Groups[first.Groups[1]].GetName())
 	m.runCommand(Command{PurgeTopic: &DeletedTopic{Name: "events"}})
 	require.True(t, m.catalog.IsDeleted(second.Groups[0]))

@@ -34,7 +34,7 @@ func planCommand(catalog *Catalog, view View, command Command) ([]batch.Record, 
 	case command.DeleteTopic != nil:
 		return planDeleteTopic(catalog, view, *command.DeleteTopic)
 	case command.UndeleteTopic != nil:
-		return planUndeleteTopic(catalog, command.UndeleteTopic)
+		return planUndeleteTopic(catalog, view, command.UndeleteTopic)
 	case command.PurgeTopic != nil:
 		return planPurgeTopic(catalog, command.PurgeTopic)
 	case command.Reassign != nil:

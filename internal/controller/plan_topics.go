@@ -170,9 +170,10 @@ func planDeleteTopic(catalog *Catalog, view View, command DeleteTopic) ([]batch.
 	if IsInternalTopic(name) {
 		return nil, newError(CodeInvalidTopic, "topic %q is internal and cannot be deleted", name)
 	}
-	reservation := newReservationRecord(catalog, command.BuildDeletion(catalog, view))
+	reserved := command.BuildDeletion(catalog, view)
+	reservation := newReservationRecord(catalog, reserved)
 	if millis := catalog.getUndeleteMillis(&command); millis > 0 {
-		deletion := TopicDeletion{DeletedMillis: view.TimeMillis, PurgeMillis: view.TimeMillis + millis}
+		deletion := TopicDeletion{DeletedMillis: view.TimeMillis, PurgeMillis: view.TimeMillis + millis, Term: max(reserved.Term, catalog.GetReleasedTerm(name))}
 		return []batch.Record{reservation, newRecord(kindTopic, name, nil), newDeletedTopicRecord(topic, deletion)}, nil
 	}
 	return append([]batch.Record{reservation}, planTopicRemoval(catalog, topic)...), nil

@@ -29,7 +29,7 @@ type RecordRecovery struct {
 // GetMinTerm returns a term that group has reached or reserved: by a recovery, or as the successor of a deleted topic.
 func (c *Catalog) GetMinTerm(group *Group) uint64 {
 	if topic := c.Topics[group.Topic]; topic != nil {
-		return max(group.Recovery.FirstTerm, raft.GetFirstTerm(topic.Generations[group.ID]), c.GetReleasedTerm(group.Topic))
+		return max(group.Recovery.FirstTerm, raft.GetFirstTerm(topic.Generations[group.ID]), c.GetReleasedTerm(group.Topic), topic.PreviousTerm)
 	}
 	return group.Recovery.FirstTerm
 }
@@ -52,12 +52,12 @@ func planRecordRecovery(catalog *Catalog, command *RecordRecovery) ([]batch.Reco
 	return append(records, newRecord(kindRecovery, formatGroupID(group.ID), encodeJSON(command.Recovery))), nil
 }
 
-// omitGenerations returns the part of t, which may be nil, that commands change.
+// omitGenerations returns t, which may be nil, without the terms and group IDs that mean nothing in another cluster.
 func (t *Topic) omitGenerations() *Topic {
 	if t == nil {
 		return nil
 	}
 	topic := *t
-	topic.Generations = nil
+	topic.Generations, topic.PublicationGroup, topic.PreviousTerm = nil, 0, 0
 	return &topic
 }

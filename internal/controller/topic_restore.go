@@ -35,7 +35,7 @@ func (c *Catalog) IsRestoredGroup(id ids.Group) bool {
 
 // GetInheritedEnd returns the group's entry of Topic.InheritedEnds, or 0.
 func (c *Catalog) GetInheritedEnd(id ids.Group) int64 {
-	if group := c.Groups[id]; group != nil && group.IsRestored {
+	if group := c.Groups[id]; group != nil {
 		if topic := c.Topics[group.Topic]; topic != nil && int(group.Partition) < len(topic.InheritedEnds) {
 			return topic.InheritedEnds[group.Partition]
 		}
@@ -76,7 +76,11 @@ func planRestoreTopic(catalog *Catalog, view View, backupID string, step *Restor
 	options := &BeginRestore{Topics: []Topic{step.Source}, ReplicaCount: step.ReplicaCount, SetConfig: step.SetConfig}
 	switch topic := catalog.FindRestoredTopic(backupID, step); {
 	case topic != nil && step.IsFinish && topic.IsRestoring():
-		return planPublication(catalog, topic)
+		records, err := planPublication(catalog, view, topic)
+		if err != nil {
+			return nil, err
+		}
+		return append(records, newRecord(kindSettings, "", encodeJSON(recordRestoredTerms(catalog, view, topic.Groups)))), nil
 	case topic != nil:
 		return nil, checkRepeatedOptions(topic, options)
 	case step.IsFinish:
@@ -101,6 +105,7 @@ func planRestoreTopic(catalog *Catalog, view View, backupID string, step *Restor
 	}
 	topic.Name, topic.Config.IsSealed = step.Name+restoringNameSuffix, true
 	topic.Restore, topic.PreviousGroupCounts = &TopicRestore{backupID, source.ID}, source.PreviousGroupCounts
+	topic.PreviousTerm, topic.RestoredOwners = catalog.GetReleasedTerm(step.Name), source.RestoredOwners
 	if topic.InheritedEnds = source.InheritedEnds; step.Name != step.Source.Name {
 		topic.InheritedEnds = step.EndOffsets
 	}

@@ -57,6 +57,8 @@ func (*modelGroup) IsOwnerRevoked(uint64) bool                 { return false }
 func (*modelGroup) IsSameUser(uint64, string) bool             { return false }
 func (g *modelGroup) GetCatalogGeneration() uint64             { return g.catalog.generation }
 
+func (*modelGroup) GetCurrentOwner(stored uint64, _ int64) uint64 { return stored }
+
 func (g *modelGroup) GetTopicGroupCount() int {
 	if !slices.Contains(g.catalog.topic.Groups, g.id) {
 		return 0

@@ -108,6 +108,12 @@ func (n *fakeNode) setClusterVersion(clusterVersion version.Cluster) {
 	n.changeTopology(func() { n.catalog.Store(&catalog) })
 }
 
+func newTestTopicRestore(isFinish bool) controller.Command {
+	return controller.Command{Restore: &controller.RestoreStep{BackupID: "backup", Topic: &controller.RestoreTopic{
+		Name: testTopic, Source: controller.Topic{Name: testTopic, ID: [16]byte{1}, ReplicaCount: 3, Groups: []ids.Group{2, 3, 4}}, IsFinish: isFinish,
+	}}}
+}
+
 // catalogChange is a change that the node misses. Requests name testTopic's last partition, for which testGroup has committed
 // an offset at the start.
 type catalogChange struct {
@@ -126,11 +132,6 @@ func listCatalogChanges() []catalogChange {
 	creation := controller.Command{CreateTopic: &controller.CreateTopic{Name: testTopic, GroupCount: 3, ReplicaCount: 3}}
 	deletion := controller.Command{DeleteTopic: &controller.DeleteTopic{Name: testTopic, IsUndoable: true}}
 	undeletion := controller.Command{UndeleteTopic: &controller.DeletedTopic{Name: testTopic}}
-	restore := func(isFinish bool) controller.Command {
-		return controller.Command{Restore: &controller.RestoreStep{BackupID: "backup", Topic: &controller.RestoreTopic{
-			Name: testTopic, Source: controller.Topic{Name: testTopic, ID: [16]byte{1}, ReplicaCount: 3, Groups: []ids.Group{2, 3, 4}}, IsFinish: isFinish,
-		}}}
-	}
 	return []catalogChange{
 		{"creation", run(testTopicDeletion), run(creation)},
 		{"growth", run(), run(controller.Command{AlterTopic: &controller.AlterTopic{Name: testTopic, GroupCount: 4}})},
@@ -141,7 +142,7 @@ func listCatalogChanges() []catalogChange {
 		{"recreation", run(), run(deletion, creation)},
 		{"undeletion", run(deletion), run(undeletion)},
 		{"undeletion after a successor", run(deletion, creation), run(testTopicDeletion, undeletion)},
-		{"restore", run(deletion, restore(false)), run(restore(true))},
+		{"restore", run(deletion, newTestTopicRestore(false)), run(newTestTopicRestore(true))},
 		{
 			"finalization", func(h *harness) { h.node.setClusterVersion(version.Cluster5 - 1) },
 			func(h *harness) { h.node.setClusterVersion(version.NewestCluster) },

@@ -139,3 +139,31 @@ func TestMemberOfRelease04IsRemovedOnlyIfItsAssignmentPrecedesTheDeletion(t *tes
 	c.loadStateOfRelease04(h, earlierTime)
 	requireCode(t, kerr.UnknownMemberID, c.commit(7))
 }
+
+func TestMemberIsRemovedWhenARestoreOrAnUndeletionReusesItsTopicName(t *testing.T) {
+	deletion := controller.Command{DeleteTopic: &controller.DeleteTopic{Name: testTopic, IsUndoable: true}}
+	creation := controller.Command{CreateTopic: &controller.CreateTopic{Name: testTopic, GroupCount: 1, ReplicaCount: 3}}
+	undeletion := controller.Command{UndeleteTopic: &controller.DeletedTopic{Name: testTopic}}
+	for name, steps := range map[string]struct{ beforeJoin, afterJoin []controller.Command }{
+		"restore":                      {nil, []controller.Command{deletion, newTestTopicRestore(false), newTestTopicRestore(true)}},
+		"undeletion after a successor": {[]controller.Command{deletion, creation}, []controller.Command{testTopicDeletion, undeletion}},
+		"assignment while deleted":     {[]controller.Command{deletion}, []controller.Command{undeletion}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t)
+			c := h.newConsumer()
+			for _, command := range steps.beforeJoin {
+				h.execute(command)
+			}
+			c.joinWithTestTopic()
+			for _, command := range steps.afterJoin {
+				requireCode(t, nil, c.sendHeartbeat())
+				h.execute(command)
+			}
+			requireCode(t, kerr.UnknownMemberID, c.commit(7))
+			c.joinWithTestTopic()
+			h.node.electLeader(1)
+			requireCode(t, nil, c.commit(1))
+		})
+	}
+}

@@ -7,6 +7,6 @@ func ListChangeReasons() []string {
 	return []string{
 		raft.ReasonFirstElection, raft.ReasonNoLeader, raft.ReasonLeaderLost, raft.ReasonLostMajority, raft.ReasonHigherTerm,
 		ReasonShutdown, ReasonDisk, ReasonStall, ReasonSlowLink, ReasonOverload, ReasonLatency, ReasonFailing, ReasonGap, ReasonDrain,
-		ReasonRemoval, ReasonBalance, ReasonOperator,
+		ReasonRemoval, ReasonBalance, ReasonOperator, raft.ReasonOutdatedTerm,
 	}
 }

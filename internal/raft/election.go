@@ -15,6 +15,7 @@ const (
 	ReasonLeaderLost    = "leader unreachable"
 	ReasonLostMajority  = "lost majority"
 	ReasonHigherTerm    = "higher term"
+	ReasonOutdatedTerm  = "term of an earlier topic"
 )
 
 const (
@@ -168,11 +169,23 @@ func (g *Group) tickElection(now time.Duration) {
 // SetPreviousTerm has a new group's first election choose a term above term. It has no effect once the replica has a term.
 func (g *Group) SetPreviousTerm(term uint64) { g.election.previousTerm = term }
 
+// SetOutdatedTerm makes the group hold elections until its term is above term.
+func (g *Group) SetOutdatedTerm(term uint64) { g.outdatedTerm = max(g.outdatedTerm, term) }
+
+// getNextTerm approaches the outdated term in steps, because a log that skips a whole generation counts as recovered.
+func (g *Group) getNextTerm() uint64 {
+	term, target := cmp.Or(g.term, g.election.previousTerm), g.outdatedTerm
+	if lastTerm := g.GetLastTerm(); term < GetRecoveredTerm(lastTerm) {
+		target = min(target, lastTerm+generationLength/2)
+	}
+	return max(term, target) + 1
+}
+
 func (g *Group) startElection(isTransfer bool) {
 	e := &g.election
 	g.leaveAsFollower()
 	g.SaveHeldEntries()
-	g.term = cmp.Or(g.term, e.previousTerm) + 1
+	g.term = g.getNextTerm()
 	g.host.AdvanceEpoch()
 	g.role, g.vote, e.votes, e.isVotePending = Candidate, g.self.ID, e.votes[:0], true
 	g.follower = followerState{leaderNode: g.follower.leaderNode, lag: lagTracker{caughtUpTime: g.follower.lag.caughtUpTime}}

@@ -182,6 +182,7 @@ type Group struct {
 	dictionaries   dictionaries
 	compressor     delta.Compressor // empty except in the Leader role
 
+	outdatedTerm uint64 // see SetOutdatedTerm
 	// See needsPreviousTerms.
 	lastSavedTerm, termStartSequence uint64
 	hasRepeatedTerms                 bool

@@ -179,6 +179,11 @@ func (g *Group) advanceCommit() {
 // tickLeader returns the highest index that no follower needs from the tail.
 func (g *Group) tickLeader(now time.Duration) uint64 {
 	l := g.leader
+	if g.term <= g.outdatedTerm && g.IsEstablishedLeader() {
+		g.EndQuiescence()
+		g.StepDown(Cause{Reason: ReasonOutdatedTerm})
+		return g.commit
+	}
 	if g.isQuiescent() {
 		return g.commit
 	}

@@ -89,6 +89,7 @@ type Deduplication struct {
 	incoming    producerSequence
 	fingerprint batch.Fingerprint
 	known       *producer
+	hasNewOwner bool    // known differs from the log; see resolveOwner
 	outcome     Outcome // of a batch that is not proposed
 	isPending   bool    // outcome rests on uncommitted entries
 }
@@ -126,7 +127,8 @@ func (r *Replica) Deduplicate(p *Proposal) (result Deduplication) {
 	if p.Named != nil && r.isStaleMapping(p.Named) || r.isLowerGroupCount(p.GroupCount) {
 		return classifyUnproposed(Outcome{Err: ErrStaleGroupCount}, false)
 	}
-	known, isPending, err := r.findNewest(&result.incoming)
+	stored, isPending, err := r.findNewest(&result.incoming)
+	known := r.resolveOwner(stored, p.Owner)
 	if errors.Is(err, ErrProducerLoading) {
 		return Deduplication{Classification: ProducerLoading}
 	}
@@ -140,7 +142,7 @@ func (r *Replica) Deduplicate(p *Proposal) (result Deduplication) {
 		}
 		return result
 	}
-	result.Classification, result.known = NewBatch, known
+	result.Classification, result.known, result.hasNewOwner = NewBatch, known, known != stored
 	return result
 }
 
@@ -154,7 +156,7 @@ func classifyUnproposed(outcome Outcome, isPending bool) Deduplication {
 
 // Propose assigns the offsets of a NewBatch and adds it to the log. p.Completer gets the outcome later.
 func (r *Replica) Propose(p *Proposal, checked *Deduplication) {
-	r.proposeRestore(checked.known)
+	r.proposeRestore(checked.known, checked.hasNewOwner)
 	r.proposeLowerGroupCount(p.Named)
 	offset, term := r.proposedOffset, r.consensus.GetTerm()
 	p.Batch.SetPosition(offset, int32(term))

@@ -161,3 +161,6 @@ func (r *Replica) HasVoteFloor() bool { return r.consensus.HasVoteFloor() }
 func (r *Replica) AbstainThrough(term uint64) { r.consensus.AbstainThrough(term) }
 
 func (r *Replica) SetPreviousTerm(term uint64) { r.consensus.SetPreviousTerm(term) }
+
+// SetOutdatedTerm is raft.Group.SetOutdatedTerm.
+func (r *Replica) SetOutdatedTerm(term uint64) { r.consensus.SetOutdatedTerm(term) }

@@ -216,9 +216,10 @@ func (r *Replica) decodeCommitted(record *producerstore.Record) (*producer, erro
 	return p, nil
 }
 
-// proposeRestore precedes the next append of known. It logs that state if the table may lack it by then.
-func (r *Replica) proposeRestore(known *producer) {
-	if known == nil || known.getLastOffset() >= r.proposedEviction.bound {
+// proposeRestore precedes the next append of known. It logs that state if the table may lack it by then, or with
+// hasNewOwner, because the append of another owner would discard the remembered ones.
+func (r *Replica) proposeRestore(known *producer, hasNewOwner bool) {
+	if known == nil || known.getLastOffset() >= r.proposedEviction.bound && !hasNewOwner {
 		return
 	}
 	var bounds storedBounds

@@ -211,7 +211,7 @@ func (r *Replica) ResolvePreviousAppend(next *NamedProducer, owner uint64) (prev
 	r.hasReportedBound = true
 	incoming := newProducerSequence(nil, 0, next, owner)
 	p, err := r.findCommitted(incoming.key)
-	switch {
+	switch p = r.resolveOwner(p, owner); {
 	case p == nil || p.beforeGroupCount == nil:
 		return previous, true, err
 	case r.isReleasedTo(p, owner):

@@ -230,7 +230,7 @@ func (r *Replica) GetProducerBytes() int {
 // is as in NamedProducer.
 func (r *Replica) FindProducer(name string, owner uint64, groupCount int) (*NamedProducer, int64, error) {
 	p, err := r.findCommitted(producerKey{-1, name})
-	switch {
+	switch p = r.resolveOwner(p, owner); {
 	case r.isStaleGroupCount(groupCount):
 		return nil, -1, ErrStaleGroupCount
 	case p == nil || r.isReleasedTo(p, owner):

@@ -38,6 +38,8 @@ type Host interface {
 	IsOwnerRevoked(owner uint64) bool
 	// IsSameUser reports whether revokedOwner belonged to an earlier user called name, a NamedProducer.RecreatedUser.
 	IsSameUser(revokedOwner uint64, name string) bool
+	// GetCurrentOwner translates the owner of a named producer whose last append, at offset, may be from another cluster.
+	GetCurrentOwner(stored uint64, offset int64) uint64
 }
 
 // Replica belongs to the node's loop.

@@ -127,7 +127,8 @@ func TestKafkaSequences(t *testing.T) {
 	require.Equal(t, Outcome{Err: ErrSequenceGap}, h.appendKafka(7, 1, 14, 1), "a new epoch starts at 0")
 	require.Equal(t, Outcome{BaseOffset: 14}, h.appendKafka(7, 1, 0, 1))
 	require.Equal(t, Outcome{Err: ErrFencedEpoch}, h.appendKafka(7, 0, 14, 1))
-	require.Equal(t, Outcome{Err: ErrProducerOwner}, h.append(Proposal{Batch: buildBatch(7, 1, 1, 1), Owner: 5}))
+	require.Equal(t, Outcome{BaseOffset: 15}, h.append(Proposal{Batch: buildBatch(7, 1, 1, 1), Owner: 4}), "its first user")
+	require.Equal(t, Outcome{Err: ErrProducerOwner}, h.append(Proposal{Batch: buildBatch(7, 1, 2, 1), Owner: 5}))
 }
 
 func TestRetryOfAnUncommittedBatchWaitsForIt(t *testing.T) {

@@ -176,7 +176,7 @@ func (s *State) decodeLostRanges(r *wire.Reader) {
 func (r *Replica) FindNamedRetry(next *NamedProducer, owner uint64) *Outcome {
 	incoming := newProducerSequence(nil, 0, next, owner)
 	p, _ := r.findCommitted(incoming.key) // nil after an error
-	if p == nil {
+	if p = r.resolveOwner(p, owner); p == nil {
 		return nil
 	}
 	switch outcome := p.checkSequence(&incoming); {

@@ -9,7 +9,8 @@ import (
 )
 
 // A consumer identifies a partition by its topic's name. If it still holds a partition of a deleted topic when that name
-// is used again, it would read the successor from its old position, and commit that position.
+// is used again, it would read the successor from its old position, and commit that position. An undeleted topic counts
+// as a successor too, because the consumer may have found no committed offset while it was deleted.
 
 // removeMemberOfDeletedTopic ends the membership of such a consumer, which then discards its positions and joins again.
 // It precedes each heartbeat and commit, but no JoinGroup or SyncGroup: kafka-python keeps its positions if those fail. g may be nil.
@@ -34,14 +35,17 @@ func (g *group) checkHeldTopics(m *member) bool {
 	return true
 }
 
-// findFirstSuccessor returns the lowest first group, from minGroup on, among m's topics whose name was released after
+// findFirstSuccessor returns the lowest publication group, from minGroup on, among m's topics whose name was released after
 // sinceMillis. It returns 0 if there is none.
 func (g *group) findFirstSuccessor(m *member, minGroup ids.Group, sinceMillis int64) (first ids.Group) {
 	catalog := g.partition.node.GetCatalog()
 	for _, held := range g.listHeldTopics(m) {
 		topic := catalog.Topics[held.Topic]
-		if topic != nil && topic.Groups[0] >= minGroup && (first == 0 || topic.Groups[0] < first) && catalog.GetNameReleaseTime(held.Topic) > sinceMillis {
-			first = topic.Groups[0]
+		if topic == nil || catalog.GetNameReleaseTime(held.Topic) <= sinceMillis {
+			continue
+		}
+		if publication := topic.GetPublicationGroup(); publication >= minGroup && (first == 0 || publication < first) {
+			first = publication
 		}
 	}
 	return first

@@ -129,6 +129,11 @@ func (g *Group) IsOwnerRevoked(owner uint64) bool {
 	return g.table.Metadata.GetCatalog().IsOwnerRevoked(owner)
 }
 
+// GetCurrentOwner implements replica.Host.
+func (g *Group) GetCurrentOwner(stored uint64, offset int64) uint64 {
+	return g.table.Metadata.GetCatalog().GetCurrentOwner(g.ID, stored, offset)
+}
+
 func (g *Group) IsSameUser(revokedOwner uint64, name string) bool {
 	return g.table.Metadata.GetCatalog().IsSameUser(revokedOwner, name)
 }

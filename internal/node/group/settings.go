@@ -129,6 +129,7 @@ func (g *Group) ApplyCatalog(catalog *controller.Catalog) {
 		config = &metadataConfig
 	} else if g.Placement != nil && catalog.Topics[g.Placement.Topic] != nil {
 		config = &catalog.Topics[g.Placement.Topic].Config
+		g.SetOutdatedTerm(catalog.Topics[g.Placement.Topic].PreviousTerm)
 		if g.GetTerm() == 0 {
 			g.SetPreviousTerm(catalog.GetReleasedTerm(g.Placement.Topic))
 		}

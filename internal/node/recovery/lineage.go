@@ -97,7 +97,7 @@ func (s *Service) servePrepareRecovery(payload []byte, reply func([]byte)) {
 	var readErr error
 	s.Loop.Go(func() { generation, readErr = s.readQuarantinedGeneration(current) }, func() {
 		s.Directory.StorePreparedRecovery(request.ID, func(err error) {
-			result := prepareReply{HighestTerm: max(s.getHighestTerm(), raft.GetFirstTerm(generation))}
+			result := prepareReply{HighestTerm: max(s.getHighestTerm(), s.getHighestAnnouncedTerm(), raft.GetFirstTerm(generation))}
 			if err = errors.Join(readErr, err); err != nil {
 				result.Error = fmt.Sprintf("%v; repair its disk, or stop it and name it in --abandon-nodes", err)
 			}
@@ -128,12 +128,17 @@ func (s *Service) readGenerations(directory string) (map[ids.Group]recoveryPosit
 
 // getHighestTerm covers all groups of this node's replicas and catalog.
 func (s *Service) getHighestTerm() uint64 {
-	term, catalog := raft.GetFirstTerm(s.Directory.GetIdentity().Lineage.GetGeneration()), s.Metadata.GetCatalog()
+	term := max(raft.GetFirstTerm(s.Directory.GetIdentity().Lineage.GetGeneration()), s.Metadata.GetCatalog().GetHighestTerm())
 	for _, g := range s.Groups.ListGroups() {
 		term = max(term, g.GetTerm())
 	}
-	for _, placement := range catalog.Groups {
-		term = max(term, catalog.GetMinTerm(placement))
+	return term
+}
+
+// getHighestAnnouncedTerm covers the groups of other nodes, for a catalog in which an earlier release has finished a restore.
+func (s *Service) getHighestAnnouncedTerm() (term uint64) {
+	for id := range s.Metadata.GetCatalog().Groups {
+		term = max(term, s.Routes.GetGroupView(id).Term)
 	}
 	return term
 }
