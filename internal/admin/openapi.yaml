@@ -1239,6 +1239,17 @@ components:
         source:
           $ref: '#/components/schemas/controller.Topic'
       type: object
+    controller.RestoredOwners:
+      properties:
+        current:
+          additionalProperties:
+            type: integer
+          type: object
+        ends:
+          items:
+            type: integer
+          type: array
+      type: object
     controller.SkippedGroups:
       properties:
         except:
@@ -1301,11 +1312,19 @@ components:
           items:
             type: integer
           type: array
+        previous_term:
+          type: integer
+        publication_group:
+          type: integer
         replica_count:
           type: integer
         restore:
           oneOf:
             - $ref: '#/components/schemas/controller.TopicRestore'
+            - type: "null"
+        restored_owners:
+          oneOf:
+            - $ref: '#/components/schemas/controller.RestoredOwners'
             - type: "null"
       type: object
     controller.TopicConfig:
@@ -1348,6 +1367,8 @@ components:
         deleted_ms:
           type: integer
         purge_ms:
+          type: integer
+        term:
           type: integer
       type: object
     controller.TopicRestore:

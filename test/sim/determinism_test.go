@@ -21,9 +21,10 @@ import (
 // orderIndependentFunctions iterate over a map, and have the same result and side effects in any order.
 var orderIndependentFunctions = strings.Fields(`
 	controller.GetACLs controller.ListNodeGroups controller.canLeaveRack controller.checkCapacity controller.getNodeCount controller.getRackLimit
+	controller.GetHighestTerm controller.TranslateOwners recovery.getHighestAnnouncedTerm
 	grouploads.MeasureStoredBytes memfs.copyEntries metadata.evictOlderHalf
 	leadership.assessLoad leadership.hasExcessTraffic
-	leaders.listMetadataPlacements recovery.areAllGroupsHeld recovery.getHighestTerm recovery.readQuarantinedGeneration routing.GetLiveNodes
+	leaders.listMetadataPlacements recovery.areAllGroupsHeld recovery.readQuarantinedGeneration routing.GetLiveNodes
 	raft.getMaxRisk replica.hasProducerCount routing.DropDeletedRoutes
 	sim.addReportCounts sim.decommissionNode sim.noteIncarnation sim.recordTopicConfigs
 `)
