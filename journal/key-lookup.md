@@ -42,6 +42,9 @@ That design still guessed. It took a removal in the other partitioner's partitio
 
 The price: in a compacted topic of N partitions, a lookup without the parameter is refused for about (N-1)/N of the keys. The error names the parameter.
 
+Later fixes changed three things: [records behind an open transaction](bugs/bug-get-misses-acknowledged-records.md), [keys outside their partitioner's partition](bugs/bug-get-misses-keys-in-other-partitions.md)
+and [removed keys](bugs/bug-key-index-keeps-removed-records.md).
+
 ## Where the time goes
 
 A lookup through another node had three steps in sequence: confirm the topic, find the offset, read the record. Each took a round trip to a leader and one from it to a majority.

@@ -27,7 +27,7 @@ func TestGetReturnsNoReplacedValueOfAKeyWithTwoPartitioners(t *testing.T) {
 
 	// A named partitioner defines the key's partition.
 	require.Equal(t, "replaced\n", cluster.MustRun("", "get", "shipments", key, "--partitioner=murmur2"))
-	requireCommandError(t, cluster.Run("", "get", "shipments", key, "--partitioner=crc32"), "has no value")
+	requireCommandError(t, cluster.Run("", "get", "shipments", key, "--partitioner=crc32"), "has a value in partition 0")
 	requireCommandError(t, cluster.Run("", "get", "shipments", key, "--partitioner=crc32", "--group=0"), "not both")
 	requireCommandError(t, cluster.Run("", "get", "shipments", key, "--partitioner=fnv1a"), "expected one of: any, murmur2, crc32")
 }

@@ -2,7 +2,6 @@ package test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"net/url"
@@ -54,13 +53,7 @@ func TestGetFollowsTombstonesTransactionsGrowthAndDeletion(t *testing.T) {
 		requireValue("a", "second")
 		require.NoError(t, transactional.EndTransaction(ctx, end))
 	}
-	cluster.WaitUntil("the commit marker is written", func(context.Context) error {
-		if value := cluster.MustRun("", "get", "shipments", "a"); value != "committed=true\n" {
-			require.Equal(t, "second\n", value)
-			return errors.New(value)
-		}
-		return nil
-	})
+	requireValue("a", "committed=true")
 
 	const keyCount, groupCount = 6, 5
 	for index := range keyCount {

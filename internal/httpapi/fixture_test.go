@@ -174,6 +174,10 @@ func (n fakeNode) StartLookup(lookup *node.Lookup) {
 	lookup.Done(node.LookupResult{Position: n.getPosition(lookup.Group, n.id)})
 }
 
+func (fakeNode) AwaitCommitMarker(_ ids.Group, _, _ int64, _ time.Duration, done func(error)) {
+	done(nil)
+}
+
 func (n fakeNode) Read(request *node.ReadRequest) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

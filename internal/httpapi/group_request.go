@@ -69,6 +69,10 @@ type groupResponse struct {
 	chunks      [][]byte
 	// isMemoryRefused is set if a read on this node found no memory for its records. It is not encoded.
 	isMemoryRefused bool
+	// These are as in node.GroupRead, and are not encoded.
+	purgePoint, lostOffsetCount int64
+	// removalTimeMillis is removalTimes.getMaxTimestamp for keyKind. It is nil from release 0.5.0.
+	removalTimeMillis *int64
 }
 
 func (r *groupResponse) countChunkBytes() (byteCount int) {
@@ -104,7 +108,7 @@ func (r *groupRequest) start(local Node, done func(groupResponse)) {
 			result := &read.Groups[0]
 			done(groupResponse{
 				err: result.Err, offset: result.NextOffset, position: result.Position, chunks: result.Chunks,
-				isMemoryRefused: read.IsMemoryRefused,
+				isMemoryRefused: read.IsMemoryRefused, purgePoint: result.PurgePoint, lostOffsetCount: result.LostOffsetCount,
 			})
 		}
 		local.Read(read)
@@ -222,8 +226,11 @@ func (r *groupResponse) encode() []byte {
 	for _, chunk := range r.chunks {
 		w.PutBytes(chunk)
 	}
-	if r.position.StableEnd != r.position.LogEnd {
+	if r.position.StableEnd != r.position.LogEnd || r.removalTimeMillis != nil {
 		w.PutInt(r.position.StableEnd)
+	}
+	if r.removalTimeMillis != nil {
+		w.PutInt(*r.removalTimeMillis)
 	}
 	return w.Buffer
 }
@@ -245,6 +252,9 @@ func decodeGroupResponse(payload []byte) (groupResponse, error) {
 	}
 	if response.position.StableEnd = response.position.LogEnd; len(r.Buffer) > 0 {
 		response.position.StableEnd = r.GetInt()
+	}
+	if len(r.Buffer) > 0 {
+		response.removalTimeMillis = new(r.GetInt())
 	}
 	return response, r.Err
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,13 +15,15 @@ import (
 )
 
 const (
-	// indexedKeyBytes is an entry of keyIndex.offsets at the lowest load of a Go map.
+	// indexedKeyBytes is an entry of a keyOffsets at the lowest load of a Go map.
 	indexedKeyBytes = 40
 	// keyIndexOverheadBytes is charged per index for its goroutine and queue.
 	keyIndexOverheadBytes = 32 << 10
 	maxQueuedKeyCount     = 1024
 	// keyQueryTimeout is below minAttemptTimeout plus callMargin, so that a forwarding node learns why it waits.
 	keyQueryTimeout = time.Second
+	// maxMarkerWaitCount bounds the transactions for which one lookup waits at once.
+	maxMarkerWaitCount = 64
 
 	// An index follows the log between lookups, so that a lookup has little to read.
 	minKeyIndexInterval = 100 * time.Millisecond
@@ -36,6 +39,7 @@ const (
 var (
 	errKeyIndexDropped = fmt.Errorf("%w: the leader has dropped its index of keys", node.ErrUnavailable)
 	errKeyIndexBehind  = fmt.Errorf("%w: the leader is still indexing the keys; retry, or raise timeout_ms", node.ErrUnavailable)
+	errKeyUndecided    = fmt.Errorf("%w: a transaction has written the key, and its outcome has not reached the partition; retry", node.ErrUnavailable)
 	errKeyQueueFull    = fmt.Errorf("%w: %d lookups wait for the index of keys", node.ErrOverloaded, maxQueuedKeyCount)
 	errKeyIndexMemory  = fmt.Errorf("%w: the leader's indexes of keys have filled their sixteenth of its memory-limit, and lack this key", node.ErrOverloaded)
 )
@@ -53,7 +57,12 @@ type keyIndexes struct {
 
 type keyQuery struct {
 	key    []byte
-	result chan groupResponse // buffered, because the caller may have left
+	result chan keyAnswer // buffered, because the caller may have left
+}
+
+type keyAnswer struct {
+	groupResponse
+	pendingRecords []pendingRecord // would replace the answer if they committed
 }
 
 // keyIndex belongs to the goroutine in run, except for queries.
@@ -63,37 +72,76 @@ type keyIndex struct {
 	queries chan *keyQuery
 
 	seed       maphash.Seed
-	offsets    map[uint64]int64 // the newest offset by the hash of the key
-	nextOffset int64
-	// position is that of the last read. The index ends with its term, because a recovery can reuse offsets.
+	offsets    keyOffsets
+	removals   removalTimes
+	nextOffset int64 // of the committed reads
+	unstable   unstableKeys
+	// position is that of the last committed read. The index ends with its term, because a recovery can reuse offsets.
 	position node.Position
-	// isPartial is set once a key was left out for lack of memory. The entries that exist stay exact.
-	isPartial bool
+	// lostOffsetCount ends it too if it changes, because a key's earlier record may then be its newest.
+	lostOffsetCount int64
 }
 
 // findKeyOffset returns the offset of the newest committed record with key, or noKeyOffset. It may have been removed since.
 func (s *Server) findKeyOffset(group ids.Group, key []byte) groupResponse {
-	query := &keyQuery{key: key, result: make(chan groupResponse, 1)}
+	deadline := time.Now().Add(keyQueryTimeout)
+	answer := s.queryKeyIndex(group, key, deadline)
+	if len(answer.pendingRecords) == 0 {
+		return answer.groupResponse
+	}
+	// A commit is acknowledged before its markers are written. Any transaction that only the second answer lists is
+	// concurrent with this lookup.
+	for records := range slices.Chunk(answer.pendingRecords, maxMarkerWaitCount) {
+		if err := s.awaitCommitMarkers(group, records, deadline); err != nil {
+			return groupResponse{err: err}
+		}
+	}
+	return s.queryKeyIndex(group, key, deadline).groupResponse
+}
+
+func (s *Server) awaitCommitMarkers(group ids.Group, records []pendingRecord, deadline time.Time) error {
+	results, timeout := make(chan error, len(records)), time.After(time.Until(deadline))
+	for _, record := range records {
+		s.node.AwaitCommitMarker(group, record.producerID, record.offset, time.Until(deadline), func(err error) { results <- err })
+	}
+	for range records {
+		select {
+		case err := <-results:
+			if err != nil {
+				return errKeyUndecided
+			}
+		case <-timeout:
+			return errKeyUndecided
+		}
+	}
+	return nil
+}
+
+func (s *Server) queryKeyIndex(group ids.Group, key []byte, deadline time.Time) keyAnswer {
+	query := &keyQuery{key: key, result: make(chan keyAnswer, 1)}
 	if err := s.queueKeyQuery(group, query); err != nil {
-		return groupResponse{err: err}
+		return newKeyRefusal(err)
 	}
 	select {
-	case response := <-query.result:
-		return response
-	case <-time.After(keyQueryTimeout):
-		return groupResponse{err: errKeyIndexBehind}
+	case answer := <-query.result:
+		return answer
+	case <-time.After(time.Until(deadline)):
+		return newKeyRefusal(errKeyIndexBehind)
 	}
 }
+
+func newKeyRefusal(err error) keyAnswer { return keyAnswer{groupResponse: groupResponse{err: err}} }
 
 func (s *Server) queueKeyQuery(group ids.Group, query *keyQuery) error {
 	s.keyIndexes.mutex.Lock()
 	defer s.keyIndexes.mutex.Unlock()
 	index := s.keyIndexes.byGroup[group]
 	if index == nil {
-		if !s.reserveKeyIndexBytes(keyIndexOverheadBytes) {
+		if !s.reserveKeyIndexBytes(keyIndexOverheadBytes, s.config.Limits.KeyIndexBytes) {
 			return errKeyIndexMemory
 		}
-		index = &keyIndex{server: s, group: group, queries: make(chan *keyQuery, maxQueuedKeyCount), seed: maphash.MakeSeed(), offsets: map[uint64]int64{}}
+		index = &keyIndex{server: s, group: group, queries: make(chan *keyQuery, maxQueuedKeyCount), seed: maphash.MakeSeed()}
+		index.offsets = keyOffsets{server: s, entries: map[uint64]keyEntry{}}
 		s.keyIndexes.byGroup[group] = index
 		go index.run()
 	}
@@ -105,8 +153,8 @@ func (s *Server) queueKeyQuery(group ids.Group, query *keyQuery) error {
 	}
 }
 
-func (s *Server) reserveKeyIndexBytes(byteCount int64) bool {
-	if s.keyIndexes.usedBytes.Add(byteCount) <= s.config.Limits.KeyIndexBytes {
+func (s *Server) reserveKeyIndexBytes(byteCount, maxUsedBytes int64) bool {
+	if s.keyIndexes.usedBytes.Add(byteCount) <= maxUsedBytes {
 		return true
 	}
 	s.keyIndexes.usedBytes.Add(-byteCount)
@@ -127,7 +175,7 @@ func (x *keyIndex) run() {
 		case query := <-x.queries:
 			queries, useTime = append(x.takeQueries(), query), time.Now()
 		}
-		previousOffset := x.nextOffset
+		previousOffset := x.unstable.nextOffset
 		err := x.catchUp()
 		for _, query := range queries {
 			query.result <- x.answerQuery(query.key, err)
@@ -135,7 +183,7 @@ func (x *keyIndex) run() {
 		if errors.Is(err, errKeyIndexDropped) || errors.Is(err, node.ErrNotLeader) || errors.Is(err, node.ErrUnknownGroup) {
 			return
 		}
-		if interval = min(2*interval, maxKeyIndexInterval); x.nextOffset != previousOffset {
+		if interval = min(2*interval, maxKeyIndexInterval); x.unstable.nextOffset != previousOffset {
 			interval = minKeyIndexInterval
 		}
 	}
@@ -147,7 +195,7 @@ func (x *keyIndex) isExpired(startTime, useTime time.Time) bool {
 	// A partial index that is built again gets the memory that others have released.
 	mayGrow := indexes.usedBytes.Load() < x.server.config.Limits.KeyIndexBytes/4*3 && time.Since(startTime) > contendedKeyIndexLifetime
 	return time.Since(useTime) > keyIndexLifetime || isContended && time.Since(useTime) > contendedKeyIndexLifetime ||
-		x.isPartial && (mayGrow || time.Since(startTime) > keyIndexLifetime)
+		x.isPartial() && (mayGrow || time.Since(startTime) > keyIndexLifetime)
 }
 
 func (x *keyIndex) takeQueries() (queries []*keyQuery) {
@@ -162,64 +210,130 @@ func (x *keyIndex) drop() {
 	indexes.mutex.Lock()
 	defer indexes.mutex.Unlock()
 	delete(indexes.byGroup, x.group)
-	indexes.usedBytes.Add(-keyIndexOverheadBytes - indexedKeyBytes*int64(len(x.offsets)))
+	x.resetUnstableKeys()
+	indexes.usedBytes.Add(-keyIndexOverheadBytes - indexedKeyBytes*x.offsets.reservedCount)
 	for _, query := range x.takeQueries() {
-		query.result <- groupResponse{err: errKeyIndexDropped}
+		query.result <- newKeyRefusal(errKeyIndexDropped)
 	}
 }
 
-func (x *keyIndex) answerQuery(key []byte, readErr error) groupResponse {
-	offset, isIndexed := x.offsets[maphash.Bytes(x.seed, key)]
-	switch {
-	case readErr != nil:
-		return groupResponse{err: readErr}
-	case !isIndexed && x.isPartial:
+// isPartial reports whether the log may hold a key that the index lacks.
+func (x *keyIndex) isPartial() bool { return x.offsets.omittedEnd > x.position.LogStart }
+
+func (x *keyIndex) answerQuery(key []byte, readErr error) keyAnswer {
+	if readErr != nil {
+		return newKeyRefusal(readErr)
+	}
+	hash, offset := maphash.Bytes(x.seed, key), int64(noKeyOffset)
+	entry, isIndexed := x.offsets.entries[hash]
+	if isIndexed {
+		offset = entry.getOffset()
+	}
+	if !isIndexed && x.isPartial() || x.unstable.omittedEnd > max(offset+1, x.nextOffset) {
 		x.server.keyIndexes.refusalTime.Store(time.Now().UnixNano())
-		return groupResponse{err: errKeyIndexMemory}
-	case !isIndexed || offset < x.position.LogStart:
-		offset = noKeyOffset
+		return newKeyRefusal(errKeyIndexMemory)
 	}
-	return groupResponse{offset: offset, position: x.position}
+	response := groupResponse{offset: offset, position: x.position, removalTimeMillis: new(x.removals.getMaxTimestamp(offset))}
+	if offset < x.position.LogStart {
+		response.offset = noKeyOffset
+	}
+	return keyAnswer{response, x.unstable.listPendingRecords(hash, offset)}
 }
 
-// catchUp reads until a read reaches its own stable end. An earlier end would not do: compaction may meanwhile have removed
-// a record below it in favor of one above it.
+// catchUp indexes every record that the group had committed before the call.
 func (x *keyIndex) catchUp() error {
-	s := x.server
-	reserved := s.newExchange(s.config.Memory.ForwardedReads, nil, minAttemptTimeout)
+	reserved := x.server.newExchange(x.server.config.Memory.ForwardedReads, nil, minAttemptTimeout)
 	defer reserved.Release()
-	for s.stopContext.Err() == nil {
-		response := s.runLocally(&groupRequest{
-			kind: readKind, group: x.group, offset: x.nextOffset, maxBytes: defaultReadBytes, consistency: node.Linearizable, memory: reserved,
-		})
-		isOutOfRange := errors.Is(response.err, node.ErrOffsetOutOfRange)
-		switch {
-		case response.err != nil && !isOutOfRange:
-			return response.err
-		case x.position.Term != 0 && x.position.Term != response.position.Term, isOutOfRange && x.nextOffset >= response.position.LogStart:
-			return errKeyIndexDropped
-		case isOutOfRange:
-			x.nextOffset = response.position.LogStart
-			continue
-		case response.isMemoryRefused:
-			if _, err := reserved.RetryRefused(); err != nil {
-				return fmt.Errorf("%w: %w", node.ErrOverloaded, err)
-			}
-			continue
-		}
-		x.position = response.position
-		if err := x.addChunks(response.chunks); err != nil {
+	for {
+		if err := x.readStableRecords(reserved); err != nil {
 			return err
 		}
-		if x.nextOffset = max(x.nextOffset, response.offset); x.nextOffset >= x.position.StableEnd {
-			return nil
+		if isOvertaken, err := x.readUnstableRecords(reserved); !isOvertaken {
+			return err
 		}
-		reserved.Release()
 	}
-	return errKeyIndexDropped
 }
 
-func (x *keyIndex) addChunks(chunks [][]byte) error {
+// readPage returns node.ErrOffsetOutOfRange only if offset is below the log start.
+func (x *keyIndex) readPage(kind requestKind, offset int64, reserved *exchange) (groupResponse, error) {
+	for reserved.Release(); x.server.stopContext.Err() == nil; {
+		response := x.server.runLocally(&groupRequest{
+			kind: kind, group: x.group, offset: offset, maxBytes: defaultReadBytes, consistency: node.Linearizable, memory: reserved,
+		})
+		isOutOfRange, hasRead := errors.Is(response.err, node.ErrOffsetOutOfRange), x.position.Term != 0
+		switch {
+		case response.err != nil && !isOutOfRange:
+			return response, response.err
+		case hasRead && x.position.Term != response.position.Term, isOutOfRange && offset >= response.position.LogStart,
+			hasRead && !isOutOfRange && x.lostOffsetCount != response.lostOffsetCount:
+			return response, errKeyIndexDropped
+		case !response.isMemoryRefused:
+			return response, response.err
+		}
+		if _, err := reserved.RetryRefused(); err != nil {
+			return response, fmt.Errorf("%w: %w", node.ErrOverloaded, err)
+		}
+	}
+	return groupResponse{}, errKeyIndexDropped
+}
+
+// readStableRecords reads until a read reaches its own stable end. An earlier end would not do: compaction may meanwhile have
+// removed a record below it in favor of one above it.
+func (x *keyIndex) readStableRecords(reserved *exchange) error {
+	for {
+		response, err := x.readPage(readKind, x.nextOffset, reserved)
+		removalPoint := max(response.position.LogStart, response.purgePoint)
+		skipOffsets := func(end int64) {
+			x.removals.addHole(x.nextOffset, end, removalPoint)
+			x.nextOffset = max(x.nextOffset, end)
+		}
+		if errors.Is(err, node.ErrOffsetOutOfRange) {
+			skipOffsets(response.position.LogStart)
+			continue
+		} else if err != nil {
+			return err
+		}
+		x.position, x.lostOffsetCount = response.position, response.lostOffsetCount
+		// Removals precede the new keys, which can then take their memory. Each key's earlier records have been read.
+		x.removals.noteRemoval(x.offsets.removeEntries(min(response.position.LogStart, x.nextOffset), min(response.purgePoint, x.nextOffset)))
+		if err := x.visitBatches(response.chunks, func(stored batch.Batch) error {
+			skipOffsets(stored.GetBaseOffset())
+			if x.nextOffset = max(x.nextOffset, stored.GetNextOffset()); stored.IsControl() {
+				return nil
+			}
+			x.removals.addBatch(stored, removalPoint)
+			return stored.VisitKeys(x.addRecord)
+		}); err != nil {
+			return fmt.Errorf("%w: %w", errKeyIndexDropped, err)
+		}
+		if skipOffsets(response.offset); x.nextOffset > x.unstable.nextOffset {
+			x.resetUnstableKeys()
+		}
+		if x.nextOffset >= x.position.StableEnd {
+			return nil
+		}
+	}
+}
+
+// readUnstableRecords reads up to the log end of x.position. It stops if records or markers may have been removed ahead of it,
+// which happens only below the stable end.
+func (x *keyIndex) readUnstableRecords(reserved *exchange) (isOvertaken bool, err error) {
+	for u := &x.unstable; u.nextOffset < x.position.LogEnd; {
+		response, err := x.readPage(uncommittedReadKind, u.nextOffset, reserved)
+		if errors.Is(err, node.ErrOffsetOutOfRange) || err == nil && response.position.CompactionPoint > u.nextOffset {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+		if err := x.visitBatches(response.chunks, x.addUnstableBatch); err != nil {
+			return false, fmt.Errorf("%w: %w", errKeyIndexDropped, err)
+		}
+		u.nextOffset = max(u.nextOffset, response.offset)
+	}
+	return false, nil
+}
+
+func (x *keyIndex) visitBatches(chunks [][]byte, visit func(batch.Batch) error) error {
 	if len(chunks) == 0 {
 		return nil
 	}
@@ -227,10 +341,7 @@ func (x *keyIndex) addChunks(chunks [][]byte) error {
 	defer func() { <-x.server.keyIndexes.cpuSlots }()
 	for _, chunk := range chunks {
 		for stored := range batch.Split(chunk) {
-			if stored.IsControl() {
-				continue
-			}
-			if err := stored.VisitKeys(x.addRecord); err != nil {
+			if err := visit(stored); err != nil {
 				return err
 			}
 		}
@@ -239,13 +350,7 @@ func (x *keyIndex) addChunks(chunks [][]byte) error {
 }
 
 func (x *keyIndex) addRecord(record batch.KeyedRecord) {
-	if record.Key == nil {
-		return
+	if record.Key != nil {
+		x.offsets.addEntry(maphash.Bytes(x.seed, record.Key), newKeyEntry(record.Offset, record.IsTombstone))
 	}
-	hash := maphash.Bytes(x.seed, record.Key)
-	if _, isIndexed := x.offsets[hash]; !isIndexed && (x.isPartial || !x.server.reserveKeyIndexBytes(indexedKeyBytes)) {
-		x.isPartial = true
-		return
-	}
-	x.offsets[hash] = record.Offset
 }

@@ -45,7 +45,7 @@ func listKeyPartitions(placements []keyPlacement) (indexes []int) {
 // keyState is what one partition knows of a key.
 type keyState struct {
 	hasRecord       bool
-	timestampMillis int64 // of the newest record
+	timestampMillis int64 // of the newest record, or without one a bound for those that were removed
 	// mayHaveRemoved means that the partition has no record, but retention or the purge of a tombstone may have removed one.
 	mayHaveRemoved bool
 }
@@ -75,8 +75,8 @@ func hasKeyMoved(placements []keyPlacement, from, to int) bool {
 // to its partition and never back. Clients set timestamps, so those only veto that order, as they do after an append by a
 // producer that has not learned of a growth.
 //
-// A removed record has no timestamp, so any partition that may have removed one is returned. The exception is a partition
-// that a named partitioner has left for good: the caller has then defined the key's partition.
+// Any partition that may have removed a record is returned. The exception is one that a named partitioner has left for good,
+// if all that it has removed is too old to veto.
 func listNewestPartitions(placements []keyPlacement, candidates []keyCandidate) (indexes []int) {
 	holders := slices.DeleteFunc(slices.Clone(candidates), func(candidate keyCandidate) bool { return !candidate.hasRecord })
 	newest := slices.DeleteFunc(slices.Clone(holders), func(older keyCandidate) bool {
@@ -91,7 +91,7 @@ func listNewestPartitions(placements []keyPlacement, candidates []keyCandidate) 
 	isPartitionerNamed := len(placements[0]) == 1
 	for _, candidate := range candidates {
 		mayReplace := func(holder keyCandidate) bool {
-			return !isPartitionerNamed || hasKeyMoved(placements, holder.index, candidate.index)
+			return !isPartitionerNamed || hasKeyMoved(placements, holder.index, candidate.index) || candidate.timestampMillis > holder.timestampMillis
 		}
 		if slices.Contains(newest, candidate) || candidate.mayHaveRemoved && slices.ContainsFunc(newest, mayReplace) {
 			indexes = append(indexes, candidate.index)

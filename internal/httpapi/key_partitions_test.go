@@ -24,6 +24,7 @@ func TestNewestPartitionsAreThoseThatNoOtherReplaces(t *testing.T) {
 		"a successor removed records":   {grown, []keyState{older, empty, removed}, []int{0, 2}},
 		"retention after the growth":    {grown, []keyState{removed, older, empty}, []int{0, 1}},
 		"named, left partition removed": {[]keyPlacement{{0}, {1}}, []keyState{removed, older}, []int{1}},
+		"named, late record removed":    {[]keyPlacement{{0}, {1}}, []keyState{{mayHaveRemoved: true, timestampMillis: 2}, older}, []int{0, 1}},
 		"named, new partition removed":  {[]keyPlacement{{0}, {1}}, []keyState{older, removed}, []int{0, 1}},
 		"named, return and removal":     {[]keyPlacement{{0}, {1}, {0}}, []keyState{removed, older}, []int{0, 1}},
 		"equal timestamps":              {grown, []keyState{older, empty, older}, []int{2}},

@@ -31,7 +31,8 @@ func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, princip
 	key, requestedIndex, expectedTopicID := query.getKey(), query.getPartition(), query.getTopicID()
 	partitioner := query.getChoice("partitioner", anyPartitioner, murmur2Partitioner, crc32Partitioner)
 	c := &cursor{
-		server: s, consistency: node.Linearizable, timeout: query.getDuration("timeout_ms", defaultTimeout, time.Millisecond),
+		isUncommitted: true, // The index names a committed record, which may follow an open transaction.
+		server:        s, consistency: node.Linearizable, timeout: query.getDuration("timeout_ms", defaultTimeout, time.Millisecond),
 		forceBase64: query.getChoice("encoding", "auto", "base64") == "base64", filter: recordFilter{minTimestamp: math.MinInt64, maxTimestamp: math.MaxInt64},
 	}
 	switch {
@@ -41,8 +42,9 @@ func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, princip
 		return newError(errInvalid, "give key or key_base64")
 	case requestedIndex != noPartition && partitioner != anyPartitioner:
 		return newError(errInvalid, "give partition or partitioner, not both")
-	case s.node.GetCatalog().ClusterVersion < version.Cluster5:
-		return newError(errInvalid, "the lookup of a key needs cluster version 5; run 'pacelog cluster finalize-upgrade'")
+	}
+	if failure := s.requireClusterVersion(r.Context(), version.Cluster5, "the lookup of a key"); failure != nil {
+		return failure
 	}
 	c.memory = s.newExchange(s.config.Memory.Responses, w, c.timeout)
 	c.memory.isMultiplexed = r.ProtoMajor > 1
@@ -64,8 +66,12 @@ func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, princip
 	var confirmed *controller.Topic
 	var topicFailure *apiError
 	var confirmation sync.WaitGroup
+	confirmTopic := s.confirmTopic
+	if requestedIndex == noPartition {
+		confirmTopic = s.confirmPartitionCount
+	}
 	confirmation.Go(func() {
-		if confirmed, topicFailure = s.confirmTopic(r.Context(), topic); topicFailure == nil {
+		if confirmed, topicFailure = confirmTopic(r.Context(), topic); topicFailure == nil {
 			confirmed, topicFailure = s.findExpectedTopic(confirmed, expectedTopicID)
 		}
 	})
@@ -92,6 +98,9 @@ func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, princip
 
 // searchPartitions reads every partition in which partitioner has put key, and leaves c.target at that of the result.
 func (c *cursor) searchPartitions(ctx context.Context, topic *controller.Topic, key []byte, partitioner string) (found latestRecord, failure *apiError) {
+	if len(key) == 0 && partitioner != murmur2Partitioner { // librdkafka chooses a random partition for it.
+		return c.scanPartitions(ctx, topic, key, nil)
+	}
 	placements := listKeyPlacements(topic, key, partitioner)
 	var candidates []keyCandidate
 	for _, index := range listKeyPartitions(placements) {
@@ -103,7 +112,7 @@ func (c *cursor) searchPartitions(ctx context.Context, topic *controller.Topic, 
 	}
 	switch indexes := listNewestPartitions(placements, candidates); {
 	case len(indexes) == 0:
-		return latestRecord{}, nil
+		return c.scanPartitions(ctx, topic, key, candidates)
 	case len(indexes) > 1:
 		remedy := "partition (--group)"
 		if partitioner == anyPartitioner {
@@ -125,18 +134,33 @@ type latestRecord struct {
 	isTombstone bool
 }
 
+func (c *cursor) findKeyOffset(ctx context.Context, key []byte) (groupResponse, *apiError) {
+	if failure := c.memory.reserveBytes(0); failure != nil {
+		return groupResponse{}, failure
+	}
+	return c.runRequest(ctx, groupRequest{kind: keyKind, batch: key})
+}
+
+// getAbsentKeyState describes a partition that has answered a lookup with response, and has no record of the key.
+func getAbsentKeyState(response *groupResponse) keyState {
+	state := keyState{
+		mayHaveRemoved:  response.offset != noKeyOffset || response.position.LogStart > 0 || response.position.CompactionPoint > 0,
+		timestampMillis: noRemovalTime,
+	}
+	if response.removalTimeMillis != nil {
+		state.timestampMillis = *response.removalTimeMillis
+	}
+	return state
+}
+
 func (c *cursor) readLatestRecord(ctx context.Context, key []byte) (found latestRecord, failure *apiError) {
 	// Compaction or retention can remove the record between the lookup and the read. If the next lookup has no newer one,
 	// the key is gone.
 	removedOffset, deadline := int64(noKeyOffset), time.Now().Add(c.timeout)
 	for isFirst := true; ; isFirst = false {
-		if failure := c.memory.reserveBytes(0); failure != nil {
-			return latestRecord{}, failure
-		}
-		response, failure := c.runRequest(ctx, groupRequest{kind: keyKind, batch: key})
+		response, failure := c.findKeyOffset(ctx, key)
 		if failure != nil || response.offset == noKeyOffset || response.offset == removedOffset {
-			mayHaveRemoved := response.offset != noKeyOffset || response.position.LogStart > 0 || response.position.CompactionPoint > 0
-			return latestRecord{keyState: keyState{mayHaveRemoved: mayHaveRemoved}}, failure
+			return latestRecord{keyState: getAbsentKeyState(&response)}, failure
 		}
 		isRead, hasOtherKey := false, false
 		// Within the lookup's term the offset names one record, so the first read does not confirm the leader again.

@@ -47,6 +47,7 @@ type Node interface {
 	Append(...*node.AppendRequest)
 	Read(*node.ReadRequest)
 	StartLookup(*node.Lookup)
+	AwaitCommitMarker(group ids.Group, producerID, offset int64, timeout time.Duration, done func(error))
 	GetReport(includeReplica func(ids.Group) bool, done func(*node.Report))
 	HandleCalls(method string, handler node.CallHandler)
 	Call(target ids.Node, lane transport.Lane, method string, payload []byte, timeout time.Duration, done func(node.CallResult))

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"pacelog/internal/ids"
 	"pacelog/internal/node/transactions"
 )
@@ -21,3 +23,8 @@ type Transactions interface {
 
 // GetTransactions returns the coordinator of the transactional IDs whose groups this node leads.
 func (n *Node) GetTransactions() Transactions { return &n.transactions }
+
+// AwaitCommitMarker is documented on transactions.Service. Any goroutine may call it.
+func (n *Node) AwaitCommitMarker(group ids.Group, producerID, offset int64, timeout time.Duration, done func(error)) {
+	n.transactions.AwaitCommitMarker(group, producerID, offset, timeout, done)
+}

@@ -33,6 +33,10 @@ func (r *pendingRead) updateOvertakenParts() {
 		if part.Err != nil {
 			continue
 		}
+		part.PurgePoint, part.LostOffsetCount = state.group.GetState().PurgePoint, 0
+		for _, lost := range state.group.GetState().ListLostOffsets() {
+			part.LostOffsetCount += lost.End - lost.Start
+		}
 		isEmpty := len(part.Chunks) == 0
 		if isEmpty && part.NextOffset < state.group.GetState().LogStart {
 			r.checkPart(index) // Retention has overtaken the part, which gets the error of a new read.

@@ -1,0 +1,136 @@
+package httpapi
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/batch"
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+	"pacelog/internal/node"
+	"pacelog/internal/version"
+)
+
+// scriptedLogNode is a leader whose reads also show a log start, a loss and open transactions.
+type scriptedLogNode struct {
+	Node
+	logStart, stableEnd  atomic.Int64 // a stableEnd of 0 means the log end
+	lostOffset           atomic.Int64 // unless 0
+	isCatalogUnconfirmed atomic.Bool  // Only a topic's own groups then confirm it.
+	awaitMarker          atomic.Pointer[func() error]
+}
+
+func (n *scriptedLogNode) Read(request *node.ReadRequest) {
+	inner := *request
+	inner.Done = func() {
+		part := &request.Groups[0]
+		part.Position.LogStart = n.logStart.Load()
+		if stableEnd := n.stableEnd.Load(); stableEnd != 0 {
+			part.Position.StableEnd = stableEnd
+		}
+		if request.IsCommittedOnly {
+			part.NextOffset = max(part.Offset, min(part.NextOffset, part.Position.StableEnd))
+		}
+		lostOffset, chunks := n.lostOffset.Load(), part.Chunks
+		part.LostOffsetCount, part.Chunks = min(lostOffset, 1), nil
+		for _, chunk := range chunks {
+			if offset := batch.Batch(chunk).GetBaseOffset(); offset < part.NextOffset && (offset != lostOffset || lostOffset == 0) {
+				part.Chunks = append(part.Chunks, chunk)
+			}
+		}
+		if part.Offset < part.Position.LogStart {
+			part.Err, part.Chunks = node.ErrOffsetOutOfRange, nil
+		}
+		request.Done()
+	}
+	n.Node.Read(&inner)
+}
+
+func (n *scriptedLogNode) ConfirmTopics(topics []*controller.Topic, _ bool, done func(node.TopicConfirmation)) {
+	result := node.TopicConfirmation{IsCatalogConfirmed: !n.isCatalogUnconfirmed.Load(), ConfirmedIDs: map[[16]byte]bool{}}
+	for _, topic := range topics {
+		result.ConfirmedIDs[topic.ID] = true
+	}
+	done(result)
+}
+
+func (n *scriptedLogNode) AwaitCommitMarker(_ ids.Group, _, _ int64, _ time.Duration, done func(error)) {
+	done((*n.awaitMarker.Load())())
+}
+
+func startScriptedLog(t *testing.T, limits Limits) (*scriptedLogNode, testServer) {
+	cluster := newFakeCluster(t)
+	cluster.Execute(controller.Command{FinalizeUpgrade: new(version.Cluster5)})
+	scripted := &scriptedLogNode{Node: fakeNode{cluster, 1}}
+	return scripted, startTestServer(t, Config{Node: scripted, Limits: limits})
+}
+
+func TestLatestRecordIsTheEarlierOneAfterAnAcceptedLoss(t *testing.T) {
+	scripted, server := startScriptedLog(t, Limits{})
+	for _, value := range []string{"earlier", "lost"} {
+		server.sendPost("/v1/topics/events/records?key=a", value).requireOK()
+	}
+	require.Contains(t, server.sendGet("/v1/topics/events/latest?key=a").requireOK(), `"value":"lost"`)
+	scripted.lostOffset.Store(1)
+	require.Contains(t, server.sendGet("/v1/topics/events/latest?key=a").requireOK(), `"value":"earlier"`)
+}
+
+func TestKeysThatRetentionHasRemovedLeaveRoomInTheIndex(t *testing.T) {
+	scripted, server := startScriptedLog(t, Limits{KeyIndexBytes: keyIndexOverheadBytes + 2*indexedKeyBytes})
+	for offset, key := range []string{"a", "b", "c", "d", "e"} {
+		scripted.logStart.Store(int64(offset))
+		server.sendPost("/v1/topics/events/records?key="+key, key).requireOK()
+		require.Contains(t, server.sendGet("/v1/topics/events/latest?key="+key).requireOK(), `"value":"`+key)
+	}
+}
+
+func TestLatestRecordWaitsForTheMarkerOfACommit(t *testing.T) {
+	scripted, server := startScriptedLog(t, Limits{})
+	appendBatch := func(data batch.Batch) {
+		group := scripted.GetCatalog().Topics["events"].Groups[0]
+		scripted.Append(&node.AppendRequest{Group: group, Batch: data, Done: func(node.AppendResult) {}})
+	}
+	const producerID = -1 // that of batch.Build
+	server.sendPost("/v1/topics/events/records?key=a", "plain").requireOK()
+	scripted.stableEnd.Store(1)
+	transactional := batch.Build([]batch.Record{{Key: []byte("a"), Value: []byte("committed")}})
+	transactional[22] |= 0x10
+	appendBatch(transactional)
+	server.sendPost("/v1/topics/events/records?key=b", "unstable").requireOK()
+
+	scripted.awaitMarker.Store(new(func() error { return node.ErrCoordinatorUnavailable }))
+	require.Contains(t, server.sendGet("/v1/topics/events/latest?key=b").requireOK(), `"value":"unstable"`)
+	server.sendGet("/v1/topics/events/latest?key=a&timeout_ms=50").requireError(errUnavailable, "")
+	scripted.awaitMarker.Store(new(func() error { return nil }))
+	require.Contains(t, server.sendGet("/v1/topics/events/latest?key=a").requireOK(), `"value":"plain"`)
+	scripted.awaitMarker.Store(new(func() error {
+		appendBatch(batch.BuildMarker(batch.Marker{ProducerID: producerID, IsCommit: true, OffsetCount: 2}, 0))
+		return nil
+	}))
+	require.Contains(t, server.sendGet("/v1/topics/events/latest?key=a").requireOK(), `"value":"committed"`)
+}
+
+func TestLatestRecordIsFoundInAPartitionThatNoPartitionerSelects(t *testing.T) {
+	_, server := startScriptedLog(t, Limits{KeyIndexBytes: 16 << 20})
+	require.NotContains(t, []int{7, 8}, mapKey([]byte("copied"), 100))
+	for _, query := range []string{"key=copied&partitioner=murmur2", "key=&partitioner=crc32"} {
+		path, keyQuery := "/v1/topics/fleet/latest?"+query, query[:strings.Index(query, "&")]
+		server.sendGet(path).requireError(errUnknownKey, "has no value")
+		server.sendPost("/v1/topics/fleet/records?partition=7&"+keyQuery, "first").requireOK()
+		require.Contains(t, server.sendGet(path).requireOK(), `"partition":7}`)
+		server.sendPost("/v1/topics/fleet/records?partition=8&"+keyQuery, "second").requireOK()
+		server.sendGet(path).requireError(errAmbiguousKey, "partition 7")
+	}
+}
+
+func TestLatestRecordNeedsAConfirmedPartitionCount(t *testing.T) {
+	scripted, server := startScriptedLog(t, Limits{})
+	server.sendPost("/v1/topics/events/records?key=a", "old").requireOK()
+	scripted.isCatalogUnconfirmed.Store(true)
+	server.sendGet("/v1/topics/events/latest?key=a").requireError(errUnavailable, "partition count")
+	server.sendGet("/v1/topics/events/latest?key=a&partition=0").requireOK()
+}

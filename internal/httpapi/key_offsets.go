@@ -1,0 +1,72 @@
+package httpapi
+
+import (
+	"maps"
+)
+
+// keyEntry is the newest committed record of a key: its offset, and in the lowest bit whether it is a tombstone.
+type keyEntry int64
+
+func newKeyEntry(offset int64, isTombstone bool) keyEntry {
+	if isTombstone {
+		return keyEntry(offset<<1 | 1)
+	}
+	return keyEntry(offset << 1)
+}
+
+func (e keyEntry) getOffset() int64 { return int64(e >> 1) }
+
+func (e keyEntry) isTombstone() bool { return e&1 != 0 }
+
+// keyOffsets maps the hashes of keys to their entries, within the memory limit of all indexes.
+type keyOffsets struct {
+	server  *Server
+	entries map[uint64]keyEntry
+	// reservedCount is the highest length of entries, because a map does not shrink.
+	reservedCount int64
+	// omittedEnd follows the last record that was left out for lack of memory. The entries that exist stay exact.
+	omittedEnd int64
+	// The arguments of the last removeEntries that has scanned.
+	logStart, purgePoint int64
+}
+
+// addEntry takes the entries of a key in any order.
+func (k *keyOffsets) addEntry(hash uint64, entry keyEntry) {
+	previous, isIndexed := k.entries[hash]
+	switch {
+	case isIndexed:
+		entry = max(entry, previous)
+	case entry.getOffset() < k.omittedEnd: // An omitted record may replace it.
+		return
+	case int64(len(k.entries)) < k.reservedCount:
+	case k.server.reserveKeyIndexBytes(indexedKeyBytes, k.server.config.Limits.KeyIndexBytes):
+		k.reservedCount++
+	default:
+		k.omittedEnd = entry.getOffset() + 1
+		return
+	}
+	k.entries[hash] = entry
+}
+
+// removeEntries drops the records below logStart and the tombstones below purgePoint, and returns the offset after the last
+// of them, or 0. It scans only once those two have together advanced by an eighth of the entry count.
+func (k *keyOffsets) removeEntries(logStart, purgePoint int64) (removedEnd int64) {
+	if logStart-k.logStart+purgePoint-k.purgePoint <= int64(len(k.entries)/8) {
+		return 0
+	}
+	k.logStart, k.purgePoint = logStart, purgePoint
+	maps.DeleteFunc(k.entries, func(_ uint64, entry keyEntry) bool {
+		isRemoved := entry.getOffset() < logStart || entry.isTombstone() && entry.getOffset() < purgePoint
+		if isRemoved {
+			removedEnd = max(removedEnd, entry.getOffset()+1)
+		}
+		return isRemoved
+	})
+	if entryCount := int64(len(k.entries)); entryCount < k.reservedCount/4*3 {
+		shrunk := make(map[uint64]keyEntry, entryCount) // maps.Clone would keep the capacity
+		maps.Copy(shrunk, k.entries)
+		k.server.keyIndexes.usedBytes.Add(-indexedKeyBytes * (k.reservedCount - entryCount))
+		k.entries, k.reservedCount = shrunk, entryCount
+	}
+	return removedEnd
+}

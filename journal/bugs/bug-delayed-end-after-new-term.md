@@ -1,0 +1,17 @@
+# A delayed EndTxn commits half of the next transaction after a new term
+
+**Found by** a model that had not written the code, testing transactions.
+
+**Symptom.** A producer of protocol version 1 repeated an EndTxn on a new connection and began its next transaction. The coordinator's leadership left the node and returned.
+The first request then arrived, and committed the records written so far.
+
+**Cause.** Only the age of its connection marks such a request, and the coordinator kept the newest connection of each ID in memory, for one term.
+
+**Fix.** A connection from before the election may have been given up in an earlier term, so its EndTxn closes it, and a client that still uses it repeats the request on a new one.
+That is needless in two cases, which are exempt: the connection has carried a request of the ID in this term, or the EndTxn cannot affect a later transaction, because none is ongoing or none has ended in this epoch.
+
+**Rejected.** Storing the connection's time: it is by one process's monotonic clock, and means nothing to the next coordinator. It would also not record a repetition that went to another node.
+
+**Cost.** At most one reconnection for a producer whose transaction spans a change of its coordinator.
+
+**Test.** `TestEndTxnThatIsDelayedIntoALaterTermLeavesTheNextTransaction`.
