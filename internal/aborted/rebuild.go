@@ -21,6 +21,12 @@ type openTransaction struct {
 	mayHaveLostMarker       bool
 }
 
+// StartScan is StartSearch without an index. It follows each transaction in [start, end) to its marker before logEnd, so no
+// marker from start on may have been removed.
+func StartScan(start, end, logEnd int64) Search {
+	return Search{start: start, end: end, rebuild: &rebuild{nextOffset: start, lastOffset: logEnd - 1}}
+}
+
 func (s *Search) findLostRange(offset int64) (lost Range, isLost bool) {
 	index := slices.IndexFunc(s.lostRanges, func(lost Range) bool { return lost.Start <= offset && offset < lost.End })
 	if index < 0 {

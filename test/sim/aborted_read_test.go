@@ -79,35 +79,59 @@ func TestRepeatedReadContinuesAfterTheAbortedBatchesThatItHasPassed(t *testing.T
 	})
 }
 
+// electLeaderWithAbortedPageInGap returns a leader that holds what writeBeforeGap has written, and nothing of writeInGap. No
+// bulk frame passes afterwards.
+func (s *scenario) electLeaderWithAbortedPageInGap(client *transactionClient, writeBeforeGap, writeInGap func()) *server {
+	returning, other := s.followers[0], s.followers[1]
+	writeBeforeGap()
+	s.scheduler.RunFor(time.Second)
+	s.blockBackfill()
+	returning.cutPower()
+	writeInGap()
+	for index := &s.leader.getReplica(dataGroup).GetState().Aborted; len(index.Entries) == 0 || index.Entries[0].Level == 0; {
+		s.runTransaction(client, false, "a")
+	}
+	require.NotEmpty(s.t, s.restartAndRejoin(returning).GetGaps())
+	other.cutPower()
+	s.appendKeys(s.leader, "d")
+	s.leader.cutPower()
+	other.start()
+	require.Same(s.t, returning, s.awaitLeader())
+	require.NotEmpty(s.t, returning.getReplica(dataGroup).GetGaps())
+	return returning
+}
+
+func TestLeaderWithoutAPageOfAbortedTransactionsUsesTheirMarkers(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 3, 3, func(s *scenario) {
+		client := s.initClient(s.createCoordinators(time.Hour, nil), true)
+		leader := s.electLeaderWithAbortedPageInGap(client, func() { s.runTransaction(client, false, "a") }, func() {})
+		read := s.readCommitted(leader, 0) // The check of each read excludes the aborted record.
+		require.NoError(t, read.Err)
+		require.EqualValues(t, 2, read.NextOffset)
+		s.leader.start()
+	})
+}
+
 func TestLeaderReadsAPageOfAbortedTransactionsInItsGapFromAnotherMember(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 3, 3, func(s *scenario) {
-		returning, other := s.followers[0], s.followers[1]
 		client := s.initClient(s.createCoordinators(time.Hour, nil), true)
-		s.runTransaction(client, false, "a")
-		s.scheduler.RunFor(time.Second)
-		s.blockBackfill()
-		returning.cutPower()
-		for len(s.leader.getReplica(dataGroup).GetState().Aborted.Entries) == 0 || s.leader.getReplica(dataGroup).GetState().Aborted.Entries[0].Level == 0 {
-			s.runTransaction(client, false, "a")
-		}
-		require.NotEmpty(t, s.restartAndRejoin(returning).GetGaps())
-		other.cutPower()
-		s.appendKeys(s.leader, "d")
-		s.leader.cutPower()
-		other.start()
-		require.Same(t, returning, s.awaitLeader())
-		require.NotEmpty(t, returning.getReplica(dataGroup).GetGaps())
+		var open *transactionModel
+		leader := s.electLeaderWithAbortedPageInGap(client, func() {
+			open = s.writeTransaction(client, "a")
+			s.appendKeys(s.leader, "b")
+		}, func() { require.NoError(t, s.tryEnd(open, false)) })
 		// Only the read's call and its reply pass, so the gap stays.
 		s.network.shouldDrop, s.network.getExtraDelay = nil, func(path route, lane transport.Lane, payload []byte) time.Duration {
-			if lane == transport.Bulk && path.from == returning.config.ID && !bytes.Contains(payload, []byte("node.read-gap")) {
+			if lane == transport.Bulk && path.from == leader.config.ID && !bytes.Contains(payload, []byte("node.read-gap")) {
 				return 5 * time.Second
 			}
 			return 0
 		}
-		read := s.readCommitted(returning, 0)
+		read := s.readCommitted(leader, 0)
 		s.network.getExtraDelay = nil
-		require.NotEmpty(t, returning.getReplica(dataGroup).GetGaps())
+		require.NotEmpty(t, leader.getReplica(dataGroup).GetGaps())
 		require.NoError(t, read.Err)
 		require.EqualValues(t, 2, read.NextOffset)
 		s.leader.start()

@@ -410,7 +410,9 @@ func TestLostPageOfAbortedTransactionsIsRebuilt(t *testing.T) {
 		s.scheduler.RunFor(20 * time.Second)
 
 		s.leader = s.awaitLeader()
-		require.ErrorIs(t, s.readCommitted(s.leader, 0).Err, node.ErrUnavailable)
+		beforeGap := s.readCommitted(s.leader, 0)
+		require.NoError(t, beforeGap.Err)
+		require.ErrorIs(t, s.readCommitted(s.leader, beforeGap.NextOffset).Err, node.ErrUnavailable)
 		request := node.RecoveryRequest{Group: dataGroup, KeepsMembership: true, LostRanges: s.leader.getReplica(dataGroup).GetGaps()}
 		s.awaitCall("the recovery", func(done func(error)) { s.leader.process.node.RecoverGroup(request, done) })
 		m.records[m.getNextOffset()-1].isAborted = true // lets the reads omit the lost marker

@@ -5,8 +5,6 @@ import (
 
 	"pacelog/internal/aborted"
 	"pacelog/internal/batch"
-	"pacelog/internal/node/access"
-	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/storage/segment"
 )
@@ -17,9 +15,6 @@ import (
 
 // maxAbortedSkipTime bounds how long beyond its MaxWait a read passes over aborted batches in search of a record.
 const maxAbortedSkipTime = time.Second
-
-// pageCostBytes counts against maxTaskBytes for each page of the index of aborted transactions.
-const pageCostBytes = 4 << 10
 
 // getReadEnd returns the offset at which the request stops reading part.
 func (r *Request) getReadEnd(part *GroupRead) int64 {
@@ -45,18 +40,19 @@ func (r *pendingRead) startFiltering() (isStarted bool) {
 			r.openCount, isStarted = 1, true
 		}
 		r.openCount++
-		var search aborted.Search
-		if offsets := findTransactionalRange(part.Chunks); offsets.Start < offsets.End {
-			search = state.abortedIndex.StartSearch(offsets.Start, offsets.End, state.group.GetState().ListLostOffsets())
-		}
-		r.readPages(state.group, &search, func(err error) {
+		finishSearch := func(transactions aborted.Set, err error) {
 			if err != nil {
 				part.Err, part.Chunks, part.NextOffset = nodeerr.ErrUnavailable, nil, part.Offset
 			} else {
-				r.filterPart(state, part, search.GetSet())
+				r.filterPart(state, part, transactions)
 			}
 			r.finishPart()
-		})
+		}
+		if offsets := findTransactionalRange(part.Chunks); offsets.Start < offsets.End {
+			r.findAbortedTransactions(index, offsets, finishSearch)
+		} else {
+			finishSearch(nil, nil)
+		}
 	}
 	if isStarted {
 		r.finishPart()
@@ -117,40 +113,4 @@ func filterChunks(chunks [][]byte, shouldKeep func(batch.Batch) bool) (kept [][]
 		}
 	}
 	return kept
-}
-
-// readPages gives search what it needs from the local replica. A leader reads a page in its gap from another member.
-func (r *pendingRead) readPages(g *group.Group, search *aborted.Search, done func(error)) {
-	offsets, isNeeded := search.GetNextRead()
-	if !isNeeded {
-		done(nil)
-		return
-	}
-	maxBytes := coldChunkBytes
-	if offsets.End == offsets.Start+1 {
-		maxBytes = 1
-	}
-	addBatches := func(chunks [][]byte, nextOffset int64) {
-		if g.IsClosed {
-			done(nodeerr.ErrNotLeader)
-		} else if err := search.AddBatches(chunks, nextOffset); err != nil {
-			done(err)
-		} else {
-			r.runOrYield(max(maxBytes, pageCostBytes), func() { r.readPages(g, search, done) })
-		}
-	}
-	request := &Request{
-		Groups:      []GroupRead{{Group: g.ID, Offset: offsets.Start, MaxBytes: maxBytes, Term: access.NoTerm}},
-		Consistency: access.Local, MaxBytes: maxBytes, searchEnd: offsets.End, passesGaps: true,
-	}
-	request.Done = func() {
-		if part := &request.Groups[0]; part.Err == nil || g.IsClosed || g.GetLeaderTerm() == 0 || len(g.GetGaps()) == 0 {
-			addBatches(part.Chunks, part.NextOffset)
-			return
-		}
-		remote := &coldRead{service: r.service, group: g, requested: segment.Range(offsets), limitBytes: maxBytes, nextOffset: offsets.Start, readsGap: true}
-		remote.onDone = func() { addBatches(remote.chunks, remote.nextOffset) }
-		remote.readChunk()
-	}
-	r.service.StartRead(request, true)
 }
