@@ -134,7 +134,7 @@ paths:
       description: >-
         Linearizable within a partition. Without partition, it reads those of the partitioner for every partition count that
         the topic has had, and gives 409 ambiguous_key unless only one can have, or have had, the newest record.
-        A missing key or a tombstone gives 404 unknown_key.
+        If none has a record, it reads all others. A missing key or a tombstone gives 404 unknown_key.
       parameters:
         - $ref: "#/components/parameters/topic"
         - {name: key, in: query, description: The key as text. This or key_base64 is required., schema: {type: string}}
