@@ -13,7 +13,6 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
-	"pacelog/internal/backup"
 	"pacelog/test/testcluster"
 )
 
@@ -103,32 +102,6 @@ func TestRestoreHidesAbortedAndOpenTransactions(t *testing.T) {
 	waitForOutput(target, "committed\nlater\nplain\n", "consume", "t")
 	runTransaction(t, target.NewKafkaClient(options...), kgo.TryCommit, "d=new")
 	waitForOutput(target, "committed\nlater\nplain\nnew\n", "consume", "t")
-}
-
-// committingProgress commits a transaction while a backup copies its groups.
-type committingProgress struct {
-	discardedProgress
-	commit func()
-}
-
-func (p committingProgress) StartPhase(string, int64) { p.commit() }
-
-func TestBackupNamesTheTransactionsThatItMaySplit(t *testing.T) {
-	t.Parallel()
-	source, directory := testcluster.Start(t, singleNode), t.TempDir()
-	source.CreateTopic(api.CreateTopicRequest{Name: "t"})
-	idle, busy := source.NewKafkaClient(kgo.TransactionalID("idle"), kgo.DefaultProduceTopic("t")), source.NewKafkaClient(kgo.TransactionalID("busy"), kgo.DefaultProduceTopic("t"))
-	runTransaction(t, idle, kgo.TryCommit, "k=v")
-	waitForOutput(source, "v\n", "consume", "t")
-	cluster := &backup.Cluster{
-		Client: source.GetClient(), Connect: func(string) (*api.Client, error) { return source.GetClient(), nil },
-		IsTransient: func(error) bool { return true }, Timeout: testcluster.Timeout,
-	}
-	summary, err := backup.Create(t.Context(), cluster, directory, backup.CreateOptions{},
-		committingProgress{commit: func() { runTransaction(t, busy, kgo.TryCommit, "k=v") }})
-	require.NoError(t, err)
-	require.Len(t, summary.SplitTransactions, 1)
-	require.Contains(t, restoreBackup(testcluster.Start(t, singleNode), directory), `"busy" (producer`)
 }
 
 func TestTransactionalIDNeedsItsOwnGrant(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"pacelog/internal/node/transactions"
 	"pacelog/internal/storage/producerstore"
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/version"
 )
 
 // The requests that carry a group's data are answered by the node that holds it, and never relayed.
@@ -142,8 +143,31 @@ func writeArrayField[T any](buffer *bufio.Writer, name string, elements iter.Seq
 	return buffer.WriteByte(']')
 }
 
+// checkBackupClient refuses a client that would leave out what it does not know of the catalog. Releases up to 0.5.0 do
+// not state their version. Only those before 0.5.0 copy controller.TransactionsTopic.
+func checkBackupClient(catalog *controller.Catalog, statedVersion string, id ids.Group, body *api.SnapshotRequest) error {
+	clientVersion := version.Cluster5
+	if group := catalog.Groups[id]; statedVersion != "" {
+		number, err := strconv.Atoi(statedVersion)
+		if err != nil {
+			return newError(controller.CodeInvalid, "%s %.40q is not an integer", api.MaxClusterVersionHeader, statedVersion)
+		}
+		clientVersion = version.Cluster(number)
+	} else if group != nil && group.Topic == controller.TransactionsTopic && !body.ListsTransactions {
+		clientVersion = version.Cluster4
+	}
+	if clientVersion < catalog.ClusterVersion {
+		return newError(controller.CodeConflict, "the cluster has version %d, and this client supports at most version %d, so its backup would be incomplete; "+
+			"use the release of the nodes", catalog.ClusterVersion, clientVersion)
+	}
+	return nil
+}
+
 func (s *Service) takeSnapshot(request *http.Request, body *api.SnapshotRequest) (*node.Snapshot, error) {
 	id, err := parsePathNumber(request, "id")
+	if err == nil {
+		err = checkBackupClient(s.node.GetCatalog(), request.Header.Get(api.MaxClusterVersionHeader), ids.Group(id), body)
+	}
 	if err != nil {
 		return nil, err
 	}

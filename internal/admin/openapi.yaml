@@ -2067,6 +2067,12 @@ paths:
           required: true
           schema:
             type: string
+        - description: The newest cluster version whose catalog the caller saves whole; 5 by default. A newer cluster refuses the request.
+          in: header
+          name: Pacelog-Max-Cluster-Version
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:

@@ -80,8 +80,9 @@ var parameterDescriptions = map[string]string{
 	"id": "A group ID.", "backup": "A backup's ID.", "file": "The name of a producer file.", "position": "A position in bytes.",
 	"If-Match": "The ETag of GET /version, or of the topic, the settings, or the list of topics, nodes, users or ACLs. The change gets 412 " +
 		"if a later command has named the same entity. Without it, a change that can delete records gets 428.",
-	"topic_id": "The id from the topic's description. A topic that was created again under the same name is then kept.",
-	"node":     "A node ID.", "topic": "A topic name.", "user": "A user name.", "name": "A consumer group's name; required.",
+	"topic_id":                  "The id from the topic's description. A topic that was created again under the same name is then kept.",
+	api.MaxClusterVersionHeader: "The newest cluster version whose catalog the caller saves whole; 5 by default. A newer cluster refuses the request.",
+	"node":                      "A node ID.", "topic": "A topic name.", "user": "A user name.", "name": "A consumer group's name; required.",
 	"group": "TOPIC:PARTITION, a group ID, or metadata.", "replicas": "true includes every replica's report.",
 }
 
@@ -174,6 +175,9 @@ func buildOpenAPI(t *testing.T) object {
 		}
 		if api.TakesVersion(method, strings.TrimPrefix(path, api.PathPrefix)) {
 			addParameter("If-Match", "header")
+		}
+		if strings.HasSuffix(path, "/snapshot") {
+			addParameter(api.MaxClusterVersionHeader, "header")
 		}
 		if paths[path] == nil {
 			paths[path] = object{}

@@ -18,6 +18,9 @@ import (
 	"pacelog/internal/wire"
 )
 
+// MaxClusterVersionHeader states the newest cluster version that the client knows.
+const MaxClusterVersionHeader = "Pacelog-Max-Cluster-Version"
+
 // BackupCatalog is a cluster's metadata, with every change that had committed before the request.
 type BackupCatalog struct {
 	Cluster        ids.Cluster     `json:"cluster,string"`

@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"pacelog/internal/version"
 )
 
 // Error codes beyond those of controller.ErrorCode.
@@ -89,6 +91,7 @@ func callPath[Response any](ctx context.Context, c *Client, method, path string,
 	if method != http.MethodGet {
 		request.Header.Set("Content-Type", contentType)
 	}
+	request.Header.Set(MaxClusterVersionHeader, fmt.Sprint(version.NewestCluster))
 	if c.entityTag != "" {
 		request.Header.Set("If-Match", c.entityTag)
 	}

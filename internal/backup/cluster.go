@@ -77,9 +77,13 @@ func (c *Cluster) connectLeader(ctx context.Context, id ids.Group) (*api.Client,
 	if err != nil {
 		return nil, err
 	}
+	return c.connectGroupLeader(ctx, &group.Group)
+}
+
+func (c *Cluster) connectGroupLeader(ctx context.Context, group *api.Group) (*api.Client, error) {
 	leader := group.Leader
 	if leader == ids.NoNode {
-		c.visitGroupViews(ctx, id, group.Voters, func(_ ids.Node, view *api.GroupDetail) bool {
+		c.visitGroupViews(ctx, group.ID, group.Voters, func(_ ids.Node, view *api.GroupDetail) bool {
 			leader = view.Leader
 			return leader == ids.NoNode
 		})
@@ -222,9 +226,13 @@ func (c *Cluster) listGroups(ctx context.Context) ([]api.Group, error) {
 }
 
 // runWorkers processes items until the first error.
-func runWorkers[T any](parent context.Context, items []T, process func(context.Context, T) error) error {
+func runWorkers[T any](ctx context.Context, items []T, process func(context.Context, T) error) error {
+	return runWorkersWithLimit(ctx, workerCount, items, process)
+}
+
+func runWorkersWithLimit[T any](parent context.Context, limit int, items []T, process func(context.Context, T) error) error {
 	workers, ctx := errgroup.WithContext(parent)
-	workers.SetLimit(workerCount)
+	workers.SetLimit(limit)
 	for _, item := range items {
 		workers.Go(func() error {
 			if ctx.Err() != nil {

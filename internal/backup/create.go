@@ -17,6 +17,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/storage/vfs"
+	"pacelog/internal/version"
 )
 
 // CreateOptions adjusts Create.
@@ -40,12 +41,16 @@ type creation struct {
 	copiedBytes    atomic.Int64
 	// coordinatorGroups are those of controller.TransactionsTopic in the latest catalog.
 	coordinatorGroups []ids.Group
+	cut               cut
+	// lastPass has the copies of the previous pass, whose files need no check.
+	lastPass map[ids.Group]*groupCopy
 }
 
 // Create updates the backup at path to the cluster's current state. The previous one stays valid until then.
 func Create(ctx context.Context, cluster *Cluster, path string, options CreateOptions, progress Progress) (*Summary, error) {
 	c := &creation{CreateOptions: options, cluster: cluster, directory: directory(path), progress: progress}
 	c.next = &manifest{Format: formatVersion, ID: rand.Text(), StartTime: time.Now().UTC(), Groups: map[ids.Group]*groupCopy{}}
+	c.next.WriterVersion = version.NewestCluster
 	catalog, err := c.fetchCatalog(ctx)
 	if err != nil {
 		return nil, err
@@ -76,19 +81,10 @@ func Create(ctx context.Context, cluster *Cluster, path string, options CreateOp
 	// The first listing has the groups that are adopted too late for the copy, the second those of a recovery meanwhile.
 	forgotten := forgottenGroups{groups: map[ids.Group]bool{}}
 	forgotten.collectGroups(ctx, cluster)
-	transactionsBefore, err := c.listTransactions(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if catalog, err = c.copyCluster(ctx, catalog); err != nil {
+	if catalog, err = c.copyWithTransactions(ctx, catalog); err != nil {
 		// Runs that keep failing must not fill the disk.
 		return nil, errors.Join(err, c.directory.deleteUnlistedFiles(c.previous, true))
 	}
-	transactionsAfter, err := c.listTransactions(ctx)
-	if err != nil {
-		return nil, err
-	}
-	c.next.SplitTransactions = findSplitTransactions(transactionsBefore, transactionsAfter, c.next.StartTime)
 	if err := c.next.checkCoverage(&catalog.Export); err != nil {
 		return nil, fmt.Errorf("the new backup is incomplete, so the previous one stays: %w", err)
 	}
@@ -99,6 +95,9 @@ func Create(ctx context.Context, cluster *Cluster, path string, options CreateOp
 	if err := forgotten.checkOmissions(c.next); err != nil {
 		return nil, err
 	}
+	if err := c.next.checkRestorable(&catalog.Export); err != nil {
+		return nil, fmt.Errorf("the backup was written, but %w", err)
+	}
 	return c.next.summarize(c.copiedBytes.Load()), nil
 }
 
@@ -107,6 +106,10 @@ func (c *creation) fetchCatalog(ctx context.Context) (*api.BackupCatalog, error)
 	if err != nil {
 		return nil, err
 	}
+	if catalog.ClusterVersion > version.NewestCluster {
+		return nil, fmt.Errorf("the cluster has version %d, and this release would omit whatever is newer than version %d; upgrade it",
+			catalog.ClusterVersion, version.NewestCluster)
+	}
 	if catalog.IsRestoring {
 		return nil, errors.New("the cluster's restore has not finished, so it lacks users and ACLs; repeat pacelog backup restore first")
 	}
@@ -114,6 +117,7 @@ func (c *creation) fetchCatalog(ctx context.Context) (*api.BackupCatalog, error)
 		return nil, fmt.Errorf("the servers belong to two clusters, %016x and %016x", uint64(c.next.Cluster), uint64(catalog.Cluster))
 	}
 	// A coordinator's state would be from another time than the groups'. Without it, a restore aborts all open transactions.
+	c.coordinatorGroups = nil
 	if index := slices.IndexFunc(catalog.Topics, func(topic controller.Topic) bool { return topic.Name == controller.TransactionsTopic }); index >= 0 {
 		c.coordinatorGroups = catalog.Topics[index].Groups
 		catalog.Topics = slices.Delete(catalog.Topics, index, index+1)
@@ -173,6 +177,10 @@ func (c *creation) copyNewGroups(ctx context.Context, catalog *api.BackupCatalog
 	if err := c.startCopyPhase(ctx, copiers); err != nil {
 		return 0, err
 	}
+	// A snapshot of the cut cannot be taken again, so compaction and retention get the least time to pass it.
+	isAtCut := func(copier *groupCopier) bool { return c.cut.snapshots[copier.id].Snapshot != nil }
+	isOther := func(copier *groupCopier) bool { return !isAtCut(copier) }
+	copiers = slices.Concat(slices.DeleteFunc(slices.Clone(copiers), isOther), slices.DeleteFunc(copiers, isAtCut))
 	err := runWorkers(ctx, copiers, func(ctx context.Context, copier *groupCopier) error { return copier.copyGroup(ctx) })
 	for _, copier := range copiers {
 		if !copier.isDeleted {

@@ -20,6 +20,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/node/transactions"
 	"pacelog/internal/storage/segment"
 )
 
@@ -39,6 +40,7 @@ type fakeNode struct {
 	mutex                       sync.Mutex
 	catalog                     api.BackupCatalog
 	forgotten                   api.ForgottenGroups
+	otherGroups                 []api.Group
 	otherNodes                  []api.Node
 	hasDiskProblem              bool
 	offsets                     segment.Range
@@ -51,6 +53,9 @@ type fakeNode struct {
 	options                     CreateOptions
 	group                       api.GroupDetail
 	beforeRead                  func(offset int64) error
+	listCommits                 func(transactions.CommitQuery) any
+	beforeSnapshot              func(id string) error
+	transactions                []transactions.Description
 	reads                       []string // "GROUP@OFFSET"
 }
 
@@ -63,8 +68,10 @@ func startFakeNode(t *testing.T) *fakeNode {
 	f.catalog = api.BackupCatalog{Cluster: 1, Export: controller.Export{Topics: []controller.Topic{newTopic("t", 2)}, NextGroup: 10}}
 	mux := http.NewServeMux()
 	for path, serve := range map[string]func(*http.Request) any{
-		"/nodes":                     func(*http.Request) any { return api.Nodes{Nodes: append([]api.Node{{IsAlive: true}}, f.otherNodes...)} },
-		"/groups":                    func(*http.Request) any { return api.Groups{Groups: []api.Group{f.group.Group}} },
+		"/nodes": func(*http.Request) any { return api.Nodes{Nodes: append([]api.Node{{IsAlive: true}}, f.otherNodes...)} },
+		"/groups": func(*http.Request) any {
+			return api.Groups{Groups: append([]api.Group{f.group.Group}, f.otherGroups...)}
+		},
 		"/forgotten-groups":          func(*http.Request) any { return f.forgotten },
 		"/groups/{id}":               f.describeGroup,
 		"/backup/catalog":            func(*http.Request) any { return f.catalog },
@@ -72,8 +79,20 @@ func startFakeNode(t *testing.T) *fakeNode {
 		"/nodes/{id}/report": func(request *http.Request) any {
 			return node.Report{HasDiskProblem: f.hasDiskProblem}
 		},
-		"/backup/groups/{id}/snapshot": func(*http.Request) any {
-			return node.Snapshot{Cluster: 1, Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked, CompactedThrough: f.compactedThrough, LostRanges: f.lostRanges, LostSettings: f.lostSettings}
+		"/backup/groups/{id}/commits": func(request *http.Request) any {
+			var query transactions.CommitQuery
+			if err := json.NewDecoder(request.Body).Decode(&query); err != nil {
+				return err
+			}
+			return f.listCommits(query)
+		},
+		"/backup/groups/{id}/snapshot": func(request *http.Request) any {
+			if f.beforeSnapshot != nil {
+				if err := f.beforeSnapshot(request.PathValue("id")); err != nil {
+					return err
+				}
+			}
+			return node.Snapshot{Transactions: f.transactions, Cluster: 1, Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked, CompactedThrough: f.compactedThrough, LostRanges: f.lostRanges, LostSettings: f.lostSettings}
 		},
 	} {
 		mux.HandleFunc(api.PathPrefix+path, func(w http.ResponseWriter, request *http.Request) {

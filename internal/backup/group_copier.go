@@ -12,6 +12,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/replica"
 	"pacelog/internal/storage/segment"
 )
 
@@ -57,9 +58,15 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 	if err := g.loadEarlierCopy(ctx); err != nil {
 		return err
 	}
+	if taken, isAtCut := g.cut.snapshots[g.id]; isAtCut {
+		// After an error, the copy goes on from a new snapshot, which keeps the next pass short.
+		if g.copy.isAtCut = g.copySnapshot(ctx, taken.leader, taken.Snapshot) == nil; g.copy.isAtCut {
+			return nil
+		}
+	}
 	err := errOvertaken
 	for restartCount := 0; errors.Is(err, errOvertaken) && restartCount <= maxRestartCount; restartCount++ {
-		err = g.cluster.retryWithProgress(ctx, &g.receivedBytes, func() error { return g.copySnapshot(ctx) })
+		err = g.cluster.retryWithProgress(ctx, &g.receivedBytes, func() error { return g.copyNewSnapshot(ctx) })
 	}
 	if g.isDeleted = isNotFound(err); err != nil && !g.isDeleted {
 		return fmt.Errorf("copy group %s: %w", g.name, err)
@@ -73,8 +80,14 @@ func (g *groupCopier) reportProgress(byteCount int64) {
 	g.progress.AddBytes(byteCount)
 }
 
-// loadEarlierCopy starts from the intact files of an interrupted run, or else of the previous backup.
+// loadEarlierCopy starts from the last pass, from the intact files of an interrupted run, or else from those of the previous backup.
 func (g *groupCopier) loadEarlierCopy(ctx context.Context) error {
+	if last := g.lastPass[g.id]; last != nil {
+		g.copy, g.hasEarlierChunks = *last, len(last.Chunks) > 0
+		g.copy.isAtCut = false
+		g.reportProgress(last.sumChunkBytes())
+		return nil
+	}
 	var earlier groupCopy
 	if readChecksummedJSON(g.directory.getFilePath(g.id, progressName), &earlier) != nil || earlier.Cluster != g.next.Cluster {
 		if earlier = (groupCopy{}); g.previous.Groups[g.id] != nil {
@@ -104,18 +117,35 @@ func (g *groupCopier) isIntact(kept file) bool {
 	return g.directory.copyVerified(io.Discard, g.id, kept) == nil
 }
 
-func (g *groupCopier) copySnapshot(ctx context.Context) error {
-	leader, err := g.cluster.connectLeader(ctx, g.id)
-	if err != nil {
-		return err
-	}
-	snapshot, err := leader.TakeSnapshot(ctx, g.id, api.SnapshotRequest{Earlier: g.copy.History})
+// takeSnapshot leaves it to the catalog to say whether a group is deleted, because the leader's may be outdated.
+func takeSnapshot(ctx context.Context, leader *api.Client, id ids.Group, earlier replica.History) (*node.Snapshot, error) {
+	snapshot, err := leader.TakeSnapshot(ctx, id, api.SnapshotRequest{Earlier: earlier})
 	if isNotFound(err) {
-		return errors.New("its leader runs a release without backups; upgrade it")
+		return nil, newTransientError("its leader takes it for deleted, or runs a release without backups: %v", err)
 	}
+	return snapshot, err
+}
+
+func (g *groupCopier) copyNewSnapshot(ctx context.Context) error {
+	group, err := g.cluster.Client.DescribeGroup(ctx, fmt.Sprint(g.id))
 	if err != nil {
 		return err
 	}
+	if controller.IsHiddenName(group.Topic) {
+		return &api.Error{Code: string(controller.CodeNotFound), Message: "its topic is deleted"}
+	}
+	leader, err := g.cluster.connectGroupLeader(ctx, &group.Group)
+	if err != nil {
+		return err
+	}
+	snapshot, err := takeSnapshot(ctx, leader, g.id, g.copy.History)
+	if err != nil {
+		return err
+	}
+	return g.copySnapshot(ctx, leader, snapshot)
+}
+
+func (g *groupCopier) copySnapshot(ctx context.Context, leader *api.Client, snapshot *node.Snapshot) (err error) {
 	if snapshot.Cluster != 0 && snapshot.Cluster != g.next.Cluster {
 		return fmt.Errorf("its leader's advertised HTTP address leads to cluster %016x, not to cluster %016x; run the command where that address is valid",
 			uint64(snapshot.Cluster), uint64(g.next.Cluster))

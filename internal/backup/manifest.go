@@ -30,6 +30,8 @@ type manifest struct {
 	Groups         map[ids.Group]*groupCopy `json:"groups"`
 
 	SplitTransactions []SplitTransactions `json:"split_transactions,omitempty"`
+	// WriterVersion is version.NewestCluster of the release that wrote the backup. Those up to 0.5.0 omit it.
+	WriterVersion version.Cluster `json:"writer_version,omitempty"`
 }
 
 // file is immutable, and named by its checksum.
@@ -53,6 +55,7 @@ type groupCopy struct {
 	IsTruncated bool `json:"is_truncated,omitempty"`
 
 	lostSettings *node.ExportedSettings // of the snapshot; they are saved in the catalog
+	isAtCut      bool                   // the snapshot is one of cut.snapshots
 }
 
 type producerFile struct {
@@ -101,7 +104,7 @@ type Summary struct {
 	CopiedBytes int64 `json:"copied_bytes"`
 	// TruncatedGroups lack their first records.
 	TruncatedGroups []string `json:"truncated_groups,omitempty"`
-	// SplitTransactions ended during the backup, so a restore may show them in only some of their groups.
+	// SplitTransactions ended during a backup without a cut, so a restore may show them in only some of their groups.
 	SplitTransactions []SplitTransactions `json:"split_transactions,omitempty"`
 }
 

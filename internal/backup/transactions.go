@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,11 +14,11 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/node/transactions"
+	"pacelog/internal/version"
 )
 
-// Groups are copied at different times. A restore aborts every transaction that is open in a group's copy, so one that
-// committed during the backup may be committed in only some of its groups. The coordinators' states before and after
-// the copy show which transactional IDs that concerns.
+// A coordinator of release 0.5.0 allows no cut, so a transaction that commits during the backup may be committed in only
+// some of its groups. The coordinators' states before and after the copy then show which transactional IDs that concerns.
 
 // SplitTransactions are the transactions of one ID that a restore may show in part.
 type SplitTransactions struct {
@@ -25,6 +26,29 @@ type SplitTransactions struct {
 	ProducerID      int64  `json:"producer_id"` // at the end of the backup
 	// Since is the start of the first of them. All earlier ones are whole.
 	Since time.Time `json:"since"`
+}
+
+// copyWithTransactions is copyToCut, but lists the split transactions if a coordinator allows no cut.
+func (c *creation) copyWithTransactions(ctx context.Context, catalog *api.BackupCatalog) (_ *api.BackupCatalog, err error) {
+	if catalog.ClusterVersion >= version.Cluster6 {
+		return c.copyToCut(ctx, catalog)
+	}
+	before, err := c.listTransactions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if catalog, err = c.copyToCut(ctx, catalog); !errors.Is(err, errCutUnsupported) {
+		return catalog, err
+	}
+	if len(c.cut.snapshots) > 0 { // The failed cut may have left consumer offsets that are newer than other copies.
+		c.cut, c.lastPass, c.next.Groups = cut{}, c.next.Groups, map[ids.Group]*groupCopy{}
+		if catalog, err = c.copyCluster(ctx, catalog); err != nil {
+			return nil, err
+		}
+	}
+	after, err := c.listTransactions(ctx)
+	c.next.SplitTransactions = findSplitTransactions(before, after, c.next.StartTime)
+	return catalog, err
 }
 
 // listTransactions returns the state of every transactional ID.

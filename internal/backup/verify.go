@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,7 +15,11 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
+	"pacelog/internal/version"
 )
+
+// ErrOlderWriter means that a command line without the cluster's version has saved the catalog.
+var ErrOlderWriter = errors.New("an older release than the cluster's has written the backup")
 
 // Backup is a complete backup, which Create cannot change until Close. It needs no write access.
 type Backup struct {
@@ -57,8 +62,24 @@ func (b *Backup) loadMetadata() (err error) {
 	return nil
 }
 
+// CheckRestorable returns an error if intact files would still not restore all of the cluster, also with the release of its
+// cluster version.
+func (b *Backup) CheckRestorable() error { return b.manifest.checkRestorable(&b.catalog) }
+
+func (m *manifest) checkRestorable(catalog *controller.Export) error {
+	if writerVersion := cmp.Or(m.WriterVersion, version.Cluster5); writerVersion < m.ClusterVersion {
+		return fmt.Errorf("%w: it lacks whatever version %d has added to version %d", ErrOlderWriter, m.ClusterVersion, writerVersion)
+	}
+	if len(m.SplitTransactions) > 0 {
+		return fmt.Errorf("transactions ended while release 0.5.0 copied or served it, so each may be restored in only some of its partitions; "+
+			"upgrade the nodes and the command line, or stop the transactional producers, and repeat the backup (transactional IDs: %d, the first: %q)",
+			len(m.SplitTransactions), m.SplitTransactions[0].TransactionalID)
+	}
+	return catalog.CheckRestorable(m.ClusterVersion)
+}
+
 // Verify reads every file. The error names a damaged one and its group. The backup is complete only if the summary
-// also has no TruncatedGroups.
+// also has no TruncatedGroups, and it passes CheckRestorable.
 func (b *Backup) Verify(ctx context.Context, progress Progress) (*Summary, error) {
 	summary := b.manifest.summarize(0)
 	progress.StartPhase("verifying", summary.SizeBytes)

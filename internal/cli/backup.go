@@ -69,7 +69,7 @@ func describeSplitTransactions(summary *backup.Summary) string {
 		text += fmt.Sprintf("\n  %q (producer %d), from %s on", listed.TransactionalID, listed.ProducerID, listed.Since.Format("2006-01-02T15:04:05.000Z07:00"))
 	}
 	if len(split) > maxListedTransactionCount {
-		text += "\n  'pacelog backup verify --json' lists all of them."
+		text += "\n  The first line of the backup's file 'manifest' lists all of them."
 	}
 	return text
 }
@@ -92,7 +92,7 @@ it is repeated.`,
 		} else if err != nil {
 			return err
 		}
-		return s.printMessage(summary, "Backed up %s; copied %s.%s", describeBackup(summary), formatBytes(summary.CopiedBytes), describeSplitTransactions(summary))
+		return s.printMessage(summary, "Backed up %s; copied %s.", describeBackup(summary), formatBytes(summary.CopiedBytes))
 	})
 	command.Flags().BoolVar(&options.DiscardsLostRecords, "discard-lost-records", false,
 		"replace the backup even if it holds records that the cluster has lost in a recovery")
@@ -131,7 +131,10 @@ func newBackupVerifyCommand() *cobra.Command {
 		if err := checkTruncation(summary); err != nil {
 			return fmt.Errorf("%w; the rest is intact, and can be restored", err)
 		}
-		return progress.output.printMessage(summary, "The backup is intact: %s.%s", describeBackup(summary), describeSplitTransactions(summary))
+		if err := opened.CheckRestorable(); err != nil {
+			return fmt.Errorf("the files are intact, but the backup cannot be restored whole: %w%s", err, describeSplitTransactions(summary))
+		}
+		return progress.output.printMessage(summary, "The backup is intact: %s.", describeBackup(summary))
 	}
 	return command
 }
@@ -177,6 +180,8 @@ topic once it is complete.`,
 		switch refusal, isRefusal := errors.AsType[*api.Error](err); {
 		case (err == nil || isRepeated) && checkTruncation(summary) != nil:
 			return fmt.Errorf("%w; the rest is restored, and the cluster can be used", checkTruncation(summary))
+		case (err == nil || isRepeated) && options.Topic == "" && errors.Is(opened.CheckRestorable(), backup.ErrOlderWriter):
+			return fmt.Errorf("%w; the rest is restored, and the cluster can be used", opened.CheckRestorable())
 		case isRepeated:
 			return s.printMessage(summary, "Nothing was changed: %v.", err)
 		case isRefusal && refusal.Code == string(controller.CodeInvalidReplicaCount):

@@ -154,6 +154,9 @@ func (c *Catalog) DescribeSettings() []ConfigValue {
 }
 
 func planAlterSettings(catalog *Catalog, command *AlterSettings) ([]batch.Record, *Error) {
+	if err := catalog.checkSettingVersions("cluster", command.Set); err != nil {
+		return nil, err
+	}
 	overrides, settings, err := changeOverrides(clusterOptions, "cluster", catalog.SettingOverrides, command.Set, command.Unset)
 	if err != nil {
 		return nil, err

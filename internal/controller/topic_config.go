@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"pacelog/internal/batch"
-	"pacelog/internal/version"
 )
 
 // Names of the topic settings that other settings or packages refer to.
@@ -186,12 +185,7 @@ func hasOption(options []option[TopicConfig], name string) bool {
 
 // checkTopicSettingVersions refuses settings that an older metadata leader could not parse again.
 func (c *Catalog) checkTopicSettingVersions(set map[string]string) *Error {
-	for _, name := range []string{LeaderRackSetting, KeyLookupSetting} {
-		if _, isSet := set[name]; isSet {
-			return c.CheckClusterVersion(version.Cluster5, "the topic setting "+name)
-		}
-	}
-	return nil
+	return c.checkSettingVersions("topic", set)
 }
 
 func checkChoice(value string, choices ...string) error {
