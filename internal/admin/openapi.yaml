@@ -1366,6 +1366,8 @@ components:
       properties:
         deleted_ms:
           type: integer
+        generation:
+          type: integer
         purge_ms:
           type: integer
         term:

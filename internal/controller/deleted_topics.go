@@ -32,6 +32,8 @@ type TopicDeletion struct {
 	PurgeMillis   int64 `json:"purge_ms"`
 	// Term is the highest that the topic and its predecessors were known to have reached.
 	Term uint64 `json:"term,omitzero"`
+	// Generation is that of the metadata group when PurgeMillis was set.
+	Generation uint64 `json:"generation,omitzero"`
 }
 
 // DeletedTopic selects among the hidden topics that had Name, for an undeletion or a purge.
@@ -177,9 +179,26 @@ func planTopicRemoval(catalog *Catalog, topic *Topic) []batch.Record {
 	return records
 }
 
+// planPurgeDelays restarts the time of each topic that was deleted before a recovery of the metadata group. That may have lost
+// its undeletion, and so has in effect deleted it again.
+func planPurgeDelays(catalog *Catalog, view View) (records []batch.Record) {
+	for _, topic := range catalog.ListDeletedTopics() {
+		if deletion := *topic.Deletion; deletion.Generation < view.Generation {
+			delayed := *topic
+			deletion.PurgeMillis += max(0, view.TimeMillis-deletion.DeletedMillis)
+			deletion.Generation, delayed.Deletion = view.Generation, &deletion
+			records = append(records, newTopicRecord(&delayed))
+		}
+	}
+	return records
+}
+
 // planPurges removes the deleted topics whose time has passed, and the oldest ones while the cluster exceeds its limits
 // on groups. Those do not count against a new topic.
 func (l *layout) planPurges(view View) (records []batch.Record) {
+	if delays := planPurgeDelays(l.catalog, view); len(delays) > 0 {
+		return delays
+	}
 	groupCount, replicaCount, purgedCount := 0, 0, 0
 	for _, group := range l.groups {
 		if group.ID != ids.MetadataGroup {

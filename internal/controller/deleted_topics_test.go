@@ -111,3 +111,23 @@ func TestAbandoningARestoreKeepsTheDeletedTopic(t *testing.T) {
 	m.runCommand(purge)
 	require.Empty(t, m.catalog.ListDeletedTopics())
 }
+
+func TestRecoveryOfTheMetadataGroupRestartsTheTimeUntilAPurge(t *testing.T) {
+	m := newModel(t, 1, 1, 1)
+	m.createTopic("events", 1, 3)
+	m.deleteUndoably("events")
+	deletion := *m.catalog.ListDeletedTopics()[0].Deletion
+	reconcileAt := func(timeMillis int64) {
+		for range 2 {
+			view := m.getView()
+			view.Generation, view.TimeMillis, view.EarliestTimeMillis = 1, timeMillis, timeMillis
+			m.apply(Reconcile(m.catalog, view))
+		}
+	}
+	retentionMillis := deletion.PurgeMillis - deletion.DeletedMillis
+	reconcileAt(deletion.PurgeMillis)
+	reconcileAt(deletion.PurgeMillis + retentionMillis - 1)
+	require.Len(t, m.catalog.ListDeletedTopics(), 1)
+	reconcileAt(deletion.PurgeMillis + retentionMillis)
+	require.Empty(t, m.catalog.ListDeletedTopics())
+}

@@ -173,7 +173,10 @@ func planDeleteTopic(catalog *Catalog, view View, command DeleteTopic) ([]batch.
 	reserved := command.BuildDeletion(catalog, view)
 	reservation := newReservationRecord(catalog, reserved)
 	if millis := catalog.getUndeleteMillis(&command); millis > 0 {
-		deletion := TopicDeletion{DeletedMillis: view.TimeMillis, PurgeMillis: view.TimeMillis + millis, Term: max(reserved.Term, catalog.GetReleasedTerm(name))}
+		deletion := TopicDeletion{
+			DeletedMillis: view.TimeMillis, PurgeMillis: view.TimeMillis + millis,
+			Term: max(reserved.Term, catalog.GetReleasedTerm(name)), Generation: view.Generation,
+		}
 		return []batch.Record{reservation, newRecord(kindTopic, name, nil), newDeletedTopicRecord(topic, deletion)}, nil
 	}
 	return append([]batch.Record{reservation}, planTopicRemoval(catalog, topic)...), nil

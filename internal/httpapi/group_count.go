@@ -137,12 +137,14 @@ func (s *Server) runGroupRequest(ctx context.Context, o *routedOperation, reques
 }
 
 // mayUseCachedBound is false on a node that may have missed a recovery, except that a previous partition without a
-// leader does not stop a current one that has one.
+// leader does not stop a current one that has one. The current one's leader then notices a recovery, unless it is a
+// participant with an old catalog too.
 func (s *Server) mayUseCachedBound(previous, current partition) bool {
 	hasLeader := func(p partition) bool {
 		return p.topic != nil && s.node.GetGroupView(p.getGroup()).Leader != ids.NoNode
 	}
-	return !s.node.GetCatalogStatus().MayHaveMissedChanges || hasLeader(current) && !hasLeader(previous)
+	status := s.node.GetCatalogStatus()
+	return !status.MayPrecedeRecovery && (!status.MayHaveMissedChanges || hasLeader(current) && !hasLeader(previous))
 }
 
 // findPreviousAttempt returns the answer to an append that a previous partition of its keys holds, or nil if

@@ -98,6 +98,7 @@ type modelSender struct {
 	catalog        modelCatalog
 	unroutedGroup  ids.Group
 	beforeAppend   func()
+	isParticipant  bool // of every recovery
 	isViewOutdated bool // the catalog came from a peer, before any announcement of the recovered metadata group
 }
 
@@ -106,7 +107,8 @@ func (s *modelSender) GetCatalogGeneration() uint64    { return s.catalog.genera
 func (s *modelSender) GetCatalog() *controller.Catalog { return s.model.placements }
 
 func (s *modelSender) GetCatalogStatus() node.CatalogStatus {
-	return node.CatalogStatus{IsCurrent: true, MayHaveMissedChanges: s.catalog.generation < s.model.getCatalog().generation}
+	isBehind := s.catalog.generation < s.model.getCatalog().generation
+	return node.CatalogStatus{IsCurrent: true, MayHaveMissedChanges: isBehind, MayPrecedeRecovery: isBehind && s.isParticipant}
 }
 
 func (s *modelSender) GetGroupView(id ids.Group) node.GroupView {
@@ -337,6 +339,15 @@ func TestSenderThatMissedARecoveryAndKnowsNoPreviousLeaderWritesARetryOnce(t *te
 		require.NoError(t, err, name)
 		require.True(t, isAccepted, name)
 	}
+}
+
+func TestParticipantsWithTheOldCatalogWriteARetryOnce(t *testing.T) {
+	m, retried := appendDuringForgottenGrowth(t)
+	sender := m.senders[0]
+	sender.isParticipant, sender.unroutedGroup = true, sender.catalog.topic.Groups[1]
+	m.groups[sender.catalog.topic.Groups[0]].catalog = sender.catalog
+	_, _ = sender.sendAppend(retried) // its own check excuses the partitions of a forgotten growth
+	require.EqualValues(t, 1, m.groups[sender.catalog.topic.Groups[0]].GetState().NextOffset, "only the earlier sequence is stored there")
 }
 
 func TestForwardedRequestKeepsItsBoundGeneration(t *testing.T) {

@@ -201,9 +201,13 @@ func TestFailedMetadataRecoveryFencesNoNode(t *testing.T) {
 	err := s.awaitError(t, func(done func(error)) { s.third.node.RecoverGroup(request, done) })
 	require.ErrorContains(t, err, fmt.Sprintf("nothing was recovered, because node %d cannot take part", s.leader.id))
 	require.Len(t, s.second.node.directory.GetIdentity().PreparedRecoveries, 1)
+	s.runFor(time.Second)
+	require.True(t, s.second.node.GetCatalogStatus().MayPrecedeRecovery)
 	s.start(s.leader)
 	s.requireConvergence()
+	s.runFor(time.Second)
 	for _, m := range s.members {
+		require.False(t, m.node.GetCatalogStatus().MayPrecedeRecovery)
 		require.Empty(t, m.getLineage())
 		require.Empty(t, m.node.ListFencedDirectories())
 	}

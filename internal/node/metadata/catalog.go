@@ -213,6 +213,7 @@ func (s *Service) checkCatalogCurrent() {
 	comparison := s.comparisons.byNode[leader]
 	hasLeaderCatalog := comparison != nil && comparison.version.Number > 0
 	s.updateMissedChanges()
+	s.updateRecoveryStatus()
 	if s.IsCatalogFresh() || hasCompared && (leader == ids.NoNode || hasLeaderCatalog) && s.publishedVersion.Number > 0 {
 		s.hasLoadedCatalog = true
 	}

@@ -6,9 +6,24 @@ type CatalogStatus struct {
 	IsCurrent            bool // see IsCatalogCurrent
 	AreUsersCurrent      bool
 	MayHaveMissedChanges bool
+	MayPrecedeRecovery   bool
 }
 
 // GetCatalogStatus may be called from any goroutine.
 func (s *Service) GetCatalogStatus() CatalogStatus {
-	return CatalogStatus{IsCurrent: s.IsCatalogCurrent(), AreUsersCurrent: s.AreUsersCurrent(), MayHaveMissedChanges: s.MayHaveMissedChanges()}
+	return CatalogStatus{
+		IsCurrent: s.IsCatalogCurrent(), AreUsersCurrent: s.AreUsersCurrent(), MayHaveMissedChanges: s.MayHaveMissedChanges(),
+		MayPrecedeRecovery: s.MayPrecedeRecovery(),
+	}
+}
+
+// MayPrecedeRecovery reports that this node takes part in a recovery of the metadata group which may have committed, and
+// that its catalog is from before that. The recovery can have discarded any of its changes. It may lag by a tick.
+func (s *Service) MayPrecedeRecovery() bool { return s.mayPrecedeRecovery.Load() }
+
+func (s *Service) updateRecoveryStatus() {
+	identity := s.Directory.GetIdentity()
+	// A recovery that failed stays prepared, so it counts only while this node has no metadata leader.
+	s.mayPrecedeRecovery.Store(s.GetCatalogVersion().Generation < identity.Lineage.GetGeneration() ||
+		len(identity.PreparedRecoveries) > 0 && !s.IsCatalogFresh())
 }

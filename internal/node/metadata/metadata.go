@@ -30,6 +30,7 @@ type Service struct {
 	isCatalogCurrent     atomic.Bool
 	isMetadataDown       atomic.Bool
 	mayHaveMissedChanges atomic.Bool
+	mayPrecedeRecovery   atomic.Bool
 	missedChangesEnd     time.Duration // the earliest, unless the replica follows a leader
 	tickExpiry           atomic.Int64  // a time of the loop; 0 before the first tick
 	pauseCheckCount      atomic.Int32  // the pauses after which the catalog is not confirmed yet
