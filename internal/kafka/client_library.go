@@ -29,6 +29,9 @@ const (
 	backsOffAfterRedirect
 	cachesLeaderEpochs
 	retriesUnsupportedVersion
+	abortsAfterUnknownProducer
+	replacesFencedProducer
+	stopsAtFencedBatch
 
 	// The traits of consumers and admin clients.
 	leavesFailedPreferredReplica
@@ -37,6 +40,7 @@ const (
 	leavesFollowerAfterError
 	keepsEpochAtPreferredReplica
 	acceptsLateEmptyBatch
+	takesEmptyBatchForLargeRecord
 	reportsCoordinatorErrorsPerPartition
 	stopsAtUnconfirmedTopic
 	omitsUnconfirmedTopic
@@ -67,7 +71,7 @@ var clientTable = []clientRow{
 	newClientRow(`^apache-kafka-java `, ``, clientProfile{
 		library: Java, unverifiableRetryError: kerr.ProducerFenced,
 		traits: repeatsTimestamps | neverReusesSequences | renumbersAfterFinalError | leavesFollowerAfterError |
-			acceptsLateEmptyBatch | takesFetchNotice,
+			acceptsLateEmptyBatch | takesFetchNotice | abortsAfterUnknownProducer,
 	}),
 	// So does librdkafka. For a batch that it has sent before, this error is fatal, and means "possibly persisted".
 	newClientRow(`^confluent-kafka|rdkafka`, ``, clientProfile{
@@ -75,12 +79,13 @@ var clientTable = []clientRow{
 		traits: repeatsTimestamps | neverReusesSequences | renumbersAfterFinalError | stopsAtSequenceGap |
 			backsOffAfterRedirect | cachesLeaderEpochs | retriesUnsupportedVersion | prefersLeaderFromFetch16 |
 			leavesFollowerAfterError | acceptsLateEmptyBatch | reportsCoordinatorErrorsPerPartition |
-			detachesPartitionsOfUnlistedNode | takesHintNotice,
+			detachesPartitionsOfUnlistedNode | takesHintNotice | abortsAfterUnknownProducer | stopsAtFencedBatch |
+			takesEmptyBatchForLargeRecord,
 	}),
 	newClientRow(`^sarama `, ``, clientProfile{
 		traits: backsOffAfterRedirect | prefersLeaderFromFetch11 | keepsEpochAtPreferredReplica | acceptsLateEmptyBatch,
 	}),
-	newClientRow(`^kgo `, ``, clientProfile{library: FranzGo, traits: acceptsLateEmptyBatch | takesFetchNotice | takesProduceNotice}),
+	newClientRow(`^kgo `, ``, clientProfile{library: FranzGo, traits: acceptsLateEmptyBatch | takesFetchNotice | takesProduceNotice | abortsAfterUnknownProducer}),
 	// Before 1.22.2, franz-go gives a cancelled batch's sequences to new records, which may differ only in their timestamps.
 	newClientRow(`^kgo v?1\.((1?\d|2[01])\.|22\.([01]\b|2-))`, ``, clientProfile{traits: repeatsTimestamps}),
 	// Up to 1.20, it sends ApiVersions only on its first connection to a node.
@@ -90,8 +95,8 @@ var clientTable = []clientRow{
 	// aiokafka sends ApiVersions without a name. The default ID of its consumer ends with a version.
 	newClientRow(`^ `, ``, clientProfile{traits: mayOmitUnconfirmedTopic}),
 	newClientRow(``, `^aiokafka-\d`, clientProfile{traits: omitsUnconfirmedTopic | leavesFailedPreferredReplica}),
-	// The consumers of Kafka Streams, and the client with which MirrorMaker 2 reads the source's settings.
-	newClientRow(``, `-StreamThread-`, clientProfile{traits: stopsAtUnconfirmedTopic}),
+	// The clients of Kafka Streams, and the client with which MirrorMaker 2 reads the source's settings.
+	newClientRow(``, `-StreamThread-`, clientProfile{traits: stopsAtUnconfirmedTopic | replacesFencedProducer}),
 	newClientRow(``, `\|replication-source-admin$`, clientProfile{traits: copiesTopicSettings}),
 }
 

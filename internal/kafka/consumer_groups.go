@@ -101,7 +101,8 @@ func (c *call) handleTxnOffsetCommit(request *kmsg.TxnOffsetCommitRequest) *kmsg
 		}
 	}
 	checkTopic := resolver.wrapTopicCheck(c.getTopicCheck(auth.Consume, request.Group))
-	return c.server.coordinator.CommitTransactionalOffsets(c.ctx, request, func(topic string) int16 { return cmp.Or(code, checkTopic(topic)) })
+	response := c.server.coordinator.CommitTransactionalOffsets(c.ctx, request, func(topic string) int16 { return cmp.Or(code, checkTopic(topic)) })
+	return c.adaptOffsetTimeoutCodes(response)
 }
 
 func (c *call) handleOffsetDelete(request *kmsg.OffsetDeleteRequest) *kmsg.OffsetDeleteResponse {

@@ -362,7 +362,7 @@ func (c *call) encodeFetchPartition(request *kmsg.FetchRequest, result *node.Gro
 		chunks = nil
 	case len(chunks) == 0 && result.NextOffset > result.Offset &&
 		(c.hasTrait(acceptsLateEmptyBatch) || int64(request.MaxWaitMillis) <= maxCompactedEndWait.Milliseconds()):
-		chunks = [][]byte{batch.BuildEmpty(result.Offset, result.NextOffset, -1)}
+		chunks = [][]byte{c.buildSkippingBatch(result.Offset, result.NextOffset)}
 	}
 	hasAddressHint := c.addPreferredEndpoint(hints, preferredReplica)
 	isRedirect := result.Group != 0 && (code == kerr.NotLeaderForPartition.Code || code == kerr.FencedLeaderEpoch.Code)
@@ -398,4 +398,15 @@ func (c *call) encodeFetchPartition(request *kmsg.FetchRequest, result *node.Gro
 	} else {
 		e.writeNoTags()
 	}
+}
+
+// buildSkippingBatch moves a consumer past offsets without a record for it. librdkafka doubles its fetch size after each
+// response without a record, and reports MSG_SIZE_TOO_LARGE from 1 GiB on, so it gets a marker that ends no transaction.
+func (c *connection) buildSkippingBatch(offset, nextOffset int64) batch.Batch {
+	if !c.hasTrait(takesEmptyBatchForLargeRecord) {
+		return batch.BuildEmpty(offset, nextOffset, -1)
+	}
+	marker := batch.BuildMarker(batch.Marker{ProducerID: -1, ProducerEpoch: -1, IsCommit: true}, -1)
+	marker.SetPosition(nextOffset-1, -1)
+	return marker
 }

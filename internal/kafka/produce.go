@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -370,6 +371,7 @@ func (p *produce) encodePartition(e *encoder, partition *producePartition, hints
 		code = p.connection.getProfile().unverifiableRetryError.Code
 	}
 	if code != 0 {
+		code = cmp.Or(p.connection.getProduceTimeoutCode(result.Err), code)
 		server.metrics.countProduceError(code)
 		result.BaseOffset, result.LogStart = -1, -1
 	}

@@ -58,6 +58,8 @@ var transactionErrors = []errorMapping{
 // getTransactionCode returns the answer of a coordinator. PRODUCER_FENCED exists from minFencedVersion of the request on.
 func (c *call) getTransactionCode(err error, minFencedVersion int16) int16 {
 	switch {
+	case errors.Is(err, node.ErrTransactionTimedOut) && c.canAbortAfterTimeout():
+		return kerr.UnknownProducerID.Code
 	case errors.Is(err, replica.ErrFencedEpoch) && c.version >= minFencedVersion:
 		return kerr.ProducerFenced.Code
 	case errors.Is(err, transactions.ErrNoRoom), errors.Is(err, transactions.ErrTooManyGroups),

@@ -88,6 +88,7 @@ var (
 	ErrLostSetting            = nodeerr.ErrLostSetting
 	ErrRestart                = nodeerr.ErrRestart
 	ErrTransactionState       = nodeerr.ErrTransactionState
+	ErrTransactionTimedOut    = nodeerr.ErrTransactionTimedOut
 	ErrUnknownTransactionalID = nodeerr.ErrUnknownTransactionalID
 	ErrCoordinatorUnavailable = nodeerr.ErrCoordinatorUnavailable
 	LatencyBounds             = stats.LatencyBounds

@@ -99,7 +99,11 @@ func checkTransactionTimeout(t *testing.T, cluster *testcluster.Cluster, name st
 	require.NoError(t, beginAndProduce(ctx, abandoned, "abandoned", 1))
 	require.NoError(t, newPlainClient(cluster, name).ProduceSync(ctx, kgo.StringRecord("plain")).FirstErr())
 	require.Equal(t, []string{"plain"}, consumeCommitted(t, cluster, name, 0, "plain"))
-	require.ErrorIs(t, abandoned.EndTransaction(ctx, kgo.TryCommit), kerr.ProducerFenced)
+	require.ErrorIs(t, abandoned.EndTransaction(ctx, kgo.TryCommit), kerr.UnknownProducerID)
+	require.NoError(t, abandoned.EndTransaction(ctx, kgo.TryAbort))
+	require.NoError(t, beginAndProduce(ctx, abandoned, "continued", 1))
+	require.NoError(t, abandoned.EndTransaction(ctx, kgo.TryCommit))
+	require.Equal(t, []string{"plain", "continued"}, consumeCommitted(t, cluster, name, 0, "continued"))
 
 	_, _, err := newTransactionalClient(cluster, name, kgo.TransactionTimeout(61*time.Minute)).ProducerID(ctx)
 	require.ErrorIs(t, err, kerr.InvalidTransactionTimeout)

@@ -134,6 +134,8 @@ func (p *offsetsPartition) releaseReadWrites() {
 
 func getTransactionalWriteCode(err error) int16 {
 	switch {
+	case errors.Is(err, node.ErrTransactionTimedOut):
+		return kerr.TransactionAbortable.Code
 	case errors.Is(err, replica.ErrFencedEpoch):
 		return kerr.InvalidProducerEpoch.Code
 	case errors.Is(err, node.ErrTransactionState):

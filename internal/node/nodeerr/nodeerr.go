@@ -3,6 +3,7 @@ package nodeerr
 
 import (
 	"errors"
+	"fmt"
 
 	"pacelog/internal/replica"
 )
@@ -26,6 +27,8 @@ var (
 	ErrLostSetting = errors.New("repeat the change with a version (If-Match) to replace that value")
 	// ErrTransactionState refuses a request that the state of its transaction does not allow.
 	ErrTransactionState = replica.ErrTransactionState
+	// ErrTransactionTimedOut is the fence of a producer that has no successor, and may abort and go on.
+	ErrTransactionTimedOut = fmt.Errorf("the transaction has timed out: %w", replica.ErrFencedEpoch)
 	// ErrUnknownTransactionalID means that the coordinator has no state for the ID, which may have expired.
 	ErrUnknownTransactionalID = errors.New("the transactional ID has no producer; initialize a new one")
 	// ErrCoordinatorUnavailable is retriable.

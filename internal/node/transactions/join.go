@@ -1,6 +1,7 @@
 package transactions
 
 import (
+	"errors"
 	"time"
 
 	"pacelog/internal/ids"
@@ -57,6 +58,10 @@ func (s *Service) JoinTransaction(g *group.Group, request *appends.Request, dead
 			err = nodeerr.ErrNotLeader
 		case err == nil:
 			err = s.openTransaction(g, replica.Transaction{ID: id, ProducerID: producer.ID, Epoch: producer.Epoch, Serial: reply.GetUint()}, pending)
+		case errors.Is(err, replica.ErrFencedEpoch):
+			if reply.GetUint(); len(reply.Buffer) > 0 && reply.GetBool() { // Release 0.5.0 ends its reply with the serial.
+				err = nodeerr.ErrTransactionTimedOut
+			}
 		}
 		done(err)
 	}
@@ -87,7 +92,7 @@ func (s *Service) serveJoin(payload []byte, reply func([]byte)) {
 			if addsGroup {
 				isChanged, err = p.addGroups(e, producer, []ids.Group{joining})
 			} else {
-				err = e.checkMarkers(e.checkGroup(producer, joining))
+				err = e.checkMarkers(e.explainFence(producer, e.checkGroup(producer, joining)))
 			}
 			serial = e.ongoing.Serial
 			return isChanged, err
@@ -95,6 +100,7 @@ func (s *Service) serveJoin(payload []byte, reply func([]byte)) {
 		done: func(err error) {
 			w := beginReply(err)
 			w.PutUint(serial)
+			w.PutBool(errors.Is(err, nodeerr.ErrTransactionTimedOut))
 			reply(w.Buffer)
 		},
 	})

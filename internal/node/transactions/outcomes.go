@@ -149,6 +149,7 @@ func (s *Service) serveOutcome(payload []byte, reply func([]byte)) {
 		id: asked.ID,
 		attempt: func(p *partition, e *entry) (bool, error) {
 			if forcesAbort && asked == e.ongoing.Transaction {
+				e.forcedSerial = asked.Serial
 				p.abortEntry(e) // No marker is pending, because a group has opened the transaction.
 			}
 			switch {

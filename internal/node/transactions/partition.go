@@ -59,6 +59,8 @@ type entry struct {
 	deadline time.Duration // of the ongoing transaction
 	// markedSerial is the last transaction whose markers this partition has started.
 	markedSerial uint64
+	// forcedSerial is the last transaction that an operator has aborted in this term.
+	forcedSerial uint64
 	// completionTime, unless 0, is when the last marker was written, which no write has recorded yet.
 	completionTime time.Duration
 	blocked        []*request // wait for the markers, or for the end of a hold

@@ -193,7 +193,15 @@ func (p *partition) addGroups(e *entry, producer Producer, groups []ids.Group) (
 		return false, nodeerr.ErrDiskFull
 	}
 	isChanged, err = e.addGroups(p, e.id, producer, groups)
-	return isChanged, e.checkMarkers(err)
+	return isChanged, e.checkMarkers(e.explainFence(producer, err))
+}
+
+// explainFence tells a producer that a timeout has fenced from one that a successor or an operator has.
+func (e *entry) explainFence(producer Producer, err error) error {
+	if errors.Is(err, replica.ErrFencedEpoch) && e.hasTimedOut(producer) && e.forcedSerial != e.ended.Serial {
+		return nodeerr.ErrTransactionTimedOut
+	}
+	return err
 }
 
 // EndRequest is Kafka's EndTxn.
@@ -241,7 +249,7 @@ func (s *Service) EndTransaction(end EndRequest, done func(Producer, error)) {
 			}
 			isChanged, err := e.endTransaction(p, end.Producer, end.IsCommit, end.BumpsEpoch)
 			next = e.producer
-			return isChanged, err
+			return isChanged, e.explainFence(end.Producer, err)
 		},
 	})
 }
