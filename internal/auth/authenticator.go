@@ -32,7 +32,7 @@ type Authenticator struct {
 	tokens       *TokenVerifier // may be nil
 	tokenCache   tokenCache
 
-	watchMutex sync.Mutex
+	watchMutex sync.Mutex // also orders Run with the writes of certificates and tokens
 	watches    map[*watch]struct{}
 }
 
@@ -131,8 +131,8 @@ func (a *Authenticator) Run(ctx context.Context, watchChanges func() (uint64, <-
 		select {
 		case <-changed:
 		case <-reloads.C:
-			if a.certificates != nil { // Open connections cause no handshake. A hung disk must not delay the watches.
-				go a.certificates.refreshMaterial()
+			if checked.certificates != nil { // Open connections cause no handshake. A hung disk must not delay the watches.
+				go checked.certificates.refreshMaterial()
 			}
 		case <-ctx.Done():
 			return
@@ -142,13 +142,16 @@ func (a *Authenticator) Run(ctx context.Context, watchChanges func() (uint64, <-
 
 // trustState holds all that Principal.isWithdrawn reads.
 type trustState struct {
-	catalog  *controller.Catalog
-	material *keyMaterial
-	keys     *[]jose.JSONWebKey
+	catalog      *controller.Catalog
+	certificates *Certificates
+	material     *keyMaterial
+	keys         *[]jose.JSONWebKey
 }
 
 func (a *Authenticator) getTrustState() trustState {
-	state := trustState{catalog: a.getCatalog()}
+	a.watchMutex.Lock()
+	defer a.watchMutex.Unlock()
+	state := trustState{catalog: a.getCatalog(), certificates: a.certificates}
 	if a.certificates != nil {
 		state.material = a.certificates.current.Load()
 	}

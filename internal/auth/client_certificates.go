@@ -15,7 +15,11 @@ import (
 const clientAuthorityFile = "client-ca.crt"
 
 // UseCertificates turns on logins by the certificates of clientAuthorityFile. It must precede the first login.
-func (a *Authenticator) UseCertificates(certificates *Certificates) { a.certificates = certificates }
+func (a *Authenticator) UseCertificates(certificates *Certificates) {
+	a.watchMutex.Lock()
+	defer a.watchMutex.Unlock()
+	a.certificates = certificates
+}
 
 // selectChains returns the verified chains that end at one of roots.
 func selectChains(state *tls.ConnectionState, roots []*x509.Certificate) [][]*x509.Certificate {

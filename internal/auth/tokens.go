@@ -48,6 +48,8 @@ type tokenCache struct {
 
 // UseTokens turns on logins by token. It must precede the first login.
 func (a *Authenticator) UseTokens(verifier *TokenVerifier) {
+	a.watchMutex.Lock()
+	defer a.watchMutex.Unlock()
 	a.tokens, a.tokenCache.entries = verifier, map[[sha256.Size]byte]*Principal{}
 }
 

@@ -13,7 +13,7 @@ import (
 
 var (
 	// wordsPattern matches up to four words, each in lower case, upper case or capitalized.
-	wordsPattern = regexp.MustCompile(`^(\p{Lu}?[\p{Ll}\p{Lo}\pM]{1,20}|\p{Lu}{1,20})([ ._'-]+(\p{Lu}?[\p{Ll}\p{Lo}\pM]{1,20}|\p{Lu}{1,20})){0,3}[:*]?$`)
+	wordsPattern = regexp.MustCompile(`^(\p{Lu}?[\p{Ll}\p{Lo}\p{Lm}\pM]{1,20}|\p{Lu}{1,20})([ ._'-]+(\p{Lu}?[\p{Ll}\p{Lo}\p{Lm}\pM]{1,20}|\p{Lu}{1,20})){0,3}[:*]?$`)
 	// compoundPattern matches a name such as deviceId.
 	compoundPattern = regexp.MustCompile(`^\pL[\pL._-]*$`)
 	// secretLabelPattern matches the usual labels of a password's column, also as the end of a compound.
