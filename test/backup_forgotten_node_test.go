@@ -58,3 +58,14 @@ func TestHolderThatARecoveryForgotIsFenced(t *testing.T) {
 	require.Equal(t, "value\n", printDisplacedValues(t, c, waitForFencedDirectory(c, holder), "--group-id", "2"))
 	requireCommandError(t, createBackupThroughNode1(t, c), "lacks the groups that a metadata recovery forgot")
 }
+
+// Only the fenced WALs of nodes 2 and 3 name the holder.
+func TestBackupReportsAForgottenNodeThatAPeerKnows(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithoutNode1(t)
+	holder := addHolder(c)
+	c.Kill(holder, 2, 3)
+	recoverInitialNodes(c)
+	waitForFencedDirectory(c, 2)
+	requireCommandError(t, createBackupThroughNode1(t, c), fmt.Sprintf("the unreachable nodes [%d] may hold", holder))
+}

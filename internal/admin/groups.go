@@ -64,12 +64,12 @@ func (s *Service) listGroups(request *http.Request, _ *api.Empty) (*api.Groups, 
 	return &api.Groups{Groups: s.collectState(request.Context(), catalog, selection).describeGroups(groups)}, nil
 }
 
-// collectGroupState adds the reports of a group's members, and returns these members.
+// collectGroupState adds what a group's members report of their replicas, and returns these members.
 func (s *Service) collectGroupState(ctx context.Context, catalog *controller.Catalog, group *controller.Group) (*clusterState, []ids.Node) {
 	state := s.getLocalState(catalog)
 	view := state.getView(group.ID)
 	members := sortNodes(group.Voters, view.Voters, view.Learners)
-	state.reports = reportMethod.callAll(ctx, s, members, reportRequest{Groups: []ids.Group{group.ID}})
+	state.reports = reportMethod.callAll(ctx, s, members, reportRequest{Groups: []ids.Group{group.ID}, OmitsNode: true})
 	return state, members
 }
 

@@ -1697,6 +1697,10 @@ components:
           type: number
         disk_total_bytes:
           type: integer
+        fenced_peers:
+          items:
+            type: integer
+          type: array
         has_disk_problem:
           type: boolean
         health:

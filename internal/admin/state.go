@@ -23,6 +23,8 @@ type reportRequest struct {
 	LeadersOnly bool        `json:"leaders_only,omitempty"`
 	// OmitDetails leaves out members and leader changes, which are most of a replica's report.
 	OmitDetails bool `json:"omit_details,omitempty"`
+	// OmitsNode leaves out all but the replicas of Groups, which must be few. Release 0.5.0 ignores it.
+	OmitsNode bool `json:"omits_node,omitempty"`
 }
 
 var (
@@ -32,6 +34,9 @@ var (
 )
 
 func (s *Service) getLocalReport(ctx context.Context, request reportRequest) (*node.Report, error) {
+	if request.OmitsNode {
+		return node.Await(ctx, func(done func(*node.Report)) { s.node.GetReplicasReport(request.Groups, done) })
+	}
 	groups := make(map[ids.Group]bool, len(request.Groups))
 	for _, group := range request.Groups {
 		groups[group] = true
@@ -42,7 +47,7 @@ func (s *Service) getLocalReport(ctx context.Context, request reportRequest) (*n
 	if err != nil {
 		return nil, err
 	}
-	report.Warnings = s.listSetupWarnings(ctx)
+	report.Warnings, report.FencedPeers = s.listSetupWarnings(ctx), s.node.ListFencedPeers()
 	s.addCertificateState(report)
 	if request.LeadersOnly {
 		report.Replicas = slices.DeleteFunc(report.Replicas, func(replica node.ReplicaReport) bool { return replica.Role != leaderRole })

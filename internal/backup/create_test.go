@@ -41,6 +41,7 @@ type fakeNode struct {
 	catalog                     api.BackupCatalog
 	forgotten                   api.ForgottenGroups
 	otherGroups                 []api.Group
+	unreachablePeers            []ids.Node
 	otherNodes                  []api.Node
 	hasDiskProblem              bool
 	offsets                     segment.Range
@@ -77,7 +78,7 @@ func startFakeNode(t *testing.T) *fakeNode {
 		"/backup/catalog":            func(*http.Request) any { return f.catalog },
 		"/backup/groups/{id}/blocks": f.readBlocks,
 		"/nodes/{id}/report": func(request *http.Request) any {
-			return node.Report{HasDiskProblem: f.hasDiskProblem}
+			return node.Report{HasDiskProblem: f.hasDiskProblem, UnreachablePeers: f.unreachablePeers}
 		},
 		"/backup/groups/{id}/commits": func(request *http.Request) any {
 			var query transactions.CommitQuery

@@ -49,8 +49,21 @@ func listUnreachableHolders(ctx context.Context, client *api.Client) (nodes []id
 	if err != nil {
 		return nil, err
 	}
+	isRegistered := func(id ids.Node) bool {
+		return slices.ContainsFunc(list.Nodes, func(node api.Node) bool { return node.ID == id })
+	}
 	for _, node := range list.Nodes {
-		if !node.IsAlive && node.State != controller.NodeDecommissioned {
+		if node.IsAlive {
+			// A WAL keeps every peer that its node has accepted, also one whose registration a recovery forgot.
+			report, err := client.GetNodeReport(ctx, node.ID, false)
+			if isNotFound(err) { // by a node whose catalog lags; checkOmissions would ignore that error
+				return nil, newTransientError("get the report of node %d: %v", node.ID, err)
+			}
+			if err != nil {
+				return nil, err
+			}
+			nodes = append(nodes, slices.DeleteFunc(slices.Concat(report.UnreachablePeers, report.FencedPeers), isRegistered)...)
+		} else if node.State != controller.NodeDecommissioned {
 			nodes = append(nodes, node.ID)
 		}
 	}
@@ -69,7 +82,8 @@ func (f *forgottenGroups) checkOmissions(m *manifest) error {
 	}
 	if len(f.unreachableNodes) > 0 {
 		return fmt.Errorf("the backup was written and can be restored, but the unreachable nodes %v may hold groups that a "+
-			"metadata recovery forgot; start or decommission those nodes and repeat the backup", f.unreachableNodes)
+			"metadata recovery forgot; start or decommission those nodes and repeat the backup "+
+			"(to decommission a lost node that is not registered, first start it with an empty data directory)", f.unreachableNodes)
 	}
 	return nil
 }

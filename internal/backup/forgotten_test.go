@@ -7,6 +7,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
+	"pacelog/internal/ids"
 	"pacelog/internal/raft"
 )
 
@@ -42,4 +43,13 @@ func TestCreateReportsUnreachableNodesOnlyAfterAMetadataRecovery(t *testing.T) {
 
 	f.otherNodes[0].IsAlive = true
 	require.NoError(t, f.createBackup())
+}
+
+func TestCreateReportsUnregisteredPeersOnlyAfterAMetadataRecovery(t *testing.T) {
+	f := startFakeNode(t)
+	f.otherNodes, f.unreachablePeers = []api.Node{{Node: controller.Node{ID: 3, State: controller.NodeDecommissioned}}}, []ids.Node{3, 4}
+	require.NoError(t, f.createBackup())
+
+	f.group.Term = raft.GetFirstTerm(1)
+	require.ErrorContains(t, f.createBackup(), "the unreachable nodes [4] may hold")
 }

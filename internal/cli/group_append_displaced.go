@@ -221,14 +221,15 @@ func normalizeRecord(record api.Record) api.Record {
 	return record
 }
 
-// loadPage makes a.page show whether the log has a record at offset.
+// loadPage makes a.page show whether the log has a record at offset. A committed read would stop at an open transaction.
 func (a *displacedAppender) loadPage(offset int64) error {
 	isKnown := func() bool {
 		return a.page != nil && (offset < a.page.LogStart || offset >= a.page.LogEnd || a.pageStart <= offset && offset < a.page.NextOffset)
 	}
 	for start := fmt.Sprint(offset); !isKnown(); {
 		err := a.runWithRetries(func() (err error) {
-			a.page, err = a.client.ReadRecords(a.ctx, a.group.Topic, a.group.Partition, url.Values{"offset": {start}, "encoding": {"base64"}})
+			query := url.Values{"offset": {start}, "encoding": {"base64"}, "isolation": {"read_uncommitted"}}
+			a.page, err = a.client.ReadRecords(a.ctx, a.group.Topic, a.group.Partition, query)
 			return err
 		})
 		a.pageStart = offset

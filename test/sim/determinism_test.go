@@ -26,6 +26,7 @@ var orderIndependentFunctions = strings.Fields(`
 	leadership.assessLoad leadership.hasExcessTraffic
 	leaders.listMetadataPlacements recovery.areAllGroupsHeld recovery.readQuarantinedGeneration routing.GetLiveNodes
 	raft.getMaxRisk replica.hasProducerCount routing.DropDeletedRoutes
+	transactions.answerCommitQuery
 	sim.addReportCounts sim.decommissionNode sim.noteIncarnation sim.recordTopicConfigs
 `)
 

@@ -302,7 +302,11 @@ func (s *Service) GetUnplacedReplicas(done func([]CopyReport)) {
 				reports = append(reports, s.buildCopyReport(g))
 			}
 		}
-		for _, id := range slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(s.getFencedGroups()))...))) {
+		var fenced []ids.Group
+		for _, content := range s.listFencedContents() {
+			fenced = append(fenced, content.groups...)
+		}
+		for _, id := range slices.Sorted(slices.Values(fenced)) {
 			if s.Metadata.GetCatalog().Groups[id] == nil {
 				reports = append(reports, CopyReport{ReplicaReport: status.ReplicaReport{Group: id}})
 			}

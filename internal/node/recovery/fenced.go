@@ -3,19 +3,27 @@ package recovery
 import (
 	"errors"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
+	"pacelog/internal/node/walwriter"
 	"pacelog/internal/raft"
+	"pacelog/internal/storage/wal"
 )
 
 // Fenced data is from before a recovery of the metadata group that this node missed. Nothing deletes, reuses or copies
 // it. It only becomes a recovery's sole source, if the operator chooses it.
 
-// fencedGroups lists the groups in each fenced directory. It is immutable.
-type fencedGroups map[string][]ids.Group
+// fencedGroups describes each fenced directory. It is immutable.
+type fencedGroups map[string]fencedContent
+
+type fencedContent struct {
+	groups []ids.Group
+	peers  []ids.Node // that its WAL names
+}
 
 func (s *Service) getFencedGroups() fencedGroups {
 	if fenced := s.fencedGroups.Load(); fenced != nil {
@@ -29,6 +37,43 @@ func (s *Service) ListFencedDirectories() []string {
 	return slices.Sorted(maps.Keys(s.getFencedGroups()))
 }
 
+func (s *Service) listFencedContents() (contents []fencedContent) {
+	fenced := s.getFencedGroups()
+	for _, directory := range slices.Sorted(maps.Keys(fenced)) {
+		contents = append(contents, fenced[directory])
+	}
+	return contents
+}
+
+// ListFencedPeers returns the nodes that the fenced WALs name. A recovery may have forgotten one of them, with the groups
+// that only it holds. It may be called from any goroutine.
+func (s *Service) ListFencedPeers() (peers []ids.Node) {
+	for _, content := range s.listFencedContents() {
+		peers = append(peers, content.peers...)
+	}
+	slices.Sort(peers)
+	return slices.Compact(peers)
+}
+
+// readFencedContent returns what is readable, also after an error. It blocks.
+func (s *Service) readFencedContent(directory string) (fencedContent, error) {
+	positions, err := s.readGenerations(directory)
+	isPeer := map[ids.Node]bool{}
+	var decoder walwriter.Decoder
+	walErr := wal.SalvagePayloads(s.FS, path.Join(directory, datadir.WALDirectoryName), func(sequence uint64, payload []byte) error {
+		return decoder.VisitRecords(sequence, payload, func(record walwriter.Record) error {
+			if record.Kind == walwriter.RecordPeerPosition {
+				isPeer[ids.Node(record.ID)] = true
+			}
+			return nil
+		})
+	})
+	if !datadir.IsMissingOrDamaged(walErr) {
+		err = errors.Join(err, walErr)
+	}
+	return fencedContent{slices.Sorted(maps.Keys(positions)), slices.Sorted(maps.Keys(isPeer))}, err
+}
+
 // refreshFencedGroups repeats itself until an operator has deleted all fenced directories. Only a start adds any.
 func (s *Service) refreshFencedGroups() {
 	if s.IsStopped() || len(s.Directory.GetIdentity().Lineage) == 0 {
@@ -40,12 +85,13 @@ func (s *Service) refreshFencedGroups() {
 		var directories []string
 		directories, err = s.listFencedPaths(datadir.Identity{})
 		for _, directory := range directories {
-			groups, isKnown := known[directory]
+			content, isKnown := known[directory]
 			if !isKnown {
-				positions, readErr := s.readGenerations(directory)
-				groups, err = slices.Sorted(maps.Keys(positions)), errors.Join(err, s.ignoreSectorErrors(readErr, current))
+				var readErr error
+				content, readErr = s.readFencedContent(directory)
+				err = errors.Join(err, s.ignoreSectorErrors(readErr, current))
 			}
-			fenced[directory] = groups
+			fenced[directory] = content
 		}
 	}, func() {
 		if err == nil {

@@ -123,4 +123,6 @@ type Report struct {
 	HasDiskProblem bool `json:"has_disk_problem,omitempty"`
 	// UnreachablePeers are the nodes that this one takes for down.
 	UnreachablePeers []ids.Node `json:"unreachable_peers,omitempty"`
+	// FencedPeers are the nodes that this one knew before it fenced its data. The admin API sets them.
+	FencedPeers []ids.Node `json:"fenced_peers,omitempty"`
 }
