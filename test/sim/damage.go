@@ -22,6 +22,8 @@ type damage struct {
 	fileEnds map[string]int64
 	// mayQuarantine and mayDropRanges hold until the server runs an incarnation without such damage.
 	mayQuarantine, mayDropRanges bool
+	// misreadPaths are the files that a passing fault has hit. The node may report them as damaged, but must lose nothing.
+	misreadPaths map[string]bool
 }
 
 type store struct {
@@ -34,7 +36,7 @@ func (s store) formatPrefix() string {
 }
 
 func newDamage() damage {
-	return damage{incarnations: map[ids.Incarnation]bool{}, stores: map[store]bool{}, fileEnds: map[string]int64{}}
+	return damage{incarnations: map[ids.Incarnation]bool{}, stores: map[store]bool{}, fileEnds: map[string]int64{}, misreadPaths: map[string]bool{}}
 }
 
 // parseStore returns zero for each part that path does not name.
@@ -101,7 +103,7 @@ func (d *damage) explainsDroppedRange(record *slog.Record) bool {
 		return true
 	})
 	holder := parseStore(dropped.Path)
-	return d.incarnations[holder.incarnation] || dropped.Start < max(d.fileEnds[dropped.Path], d.fileEnds[holder.formatPrefix()])
+	return d.misreadPaths[dropped.Path] || d.incarnations[holder.incarnation] || dropped.Start < max(d.fileEnds[dropped.Path], d.fileEnds[holder.formatPrefix()])
 }
 
 func (d *damage) explainsQuarantine(*slog.Record) bool { return d.mayQuarantine }

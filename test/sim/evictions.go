@@ -79,7 +79,7 @@ func (d *damage) explainsDroppedProducers(record *slog.Record) (isExplained bool
 	record.Attrs(func(attribute slog.Attr) bool {
 		if path := attribute.Value.String(); attribute.Key == "file" {
 			_, isDamaged := d.fileEnds[path]
-			isExplained = isDamaged || d.incarnations[parseStore(path).incarnation]
+			isExplained = isDamaged || d.misreadPaths[path] || d.incarnations[parseStore(path).incarnation]
 		}
 		return true
 	})

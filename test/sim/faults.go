@@ -70,6 +70,8 @@ func listFaults() []action {
 		{"power loss on several nodes", func(c *cluster) { c.crashServers((*server).cutPower, c.drawServers()...) }},
 		{"power loss on all nodes", func(c *cluster) { c.crashServers((*server).cutPower, c.servers...) }},
 		{"interrupted storage call", (*cluster).interruptStorageCall},
+		{"one wrong read", (*cluster).falsifyOneRead},
+		{"passing fault of store files", (*cluster).injectPassingFileFault},
 	}...)
 }
 

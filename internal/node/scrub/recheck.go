@@ -1,6 +1,7 @@
 package scrub
 
 import (
+	"slices"
 	"time"
 
 	"pacelog/internal/leadership"
@@ -13,6 +14,7 @@ import (
 const (
 	readErrorLogInterval   = time.Minute
 	suspendedRetryInterval = 5 * time.Second
+	reloadInterval         = time.Second
 	maxReadErrorInterval   = time.Minute
 	// hungRetryDelay follows a follower's suspension of a range for a hung read, and each progress of its backfill.
 	hungRetryDelay = 20 * time.Second
@@ -25,7 +27,23 @@ func (s *Scrubber) recheckFailedReads() {
 			s.recheckStore(g, store)
 		}
 		s.retrySuspendedRange(g)
+		s.reloadFile(g)
 	}
+}
+
+// reloadFile ends a gap that a passing fault has caused while the store was opened.
+func (s *Scrubber) reloadFile(g *group.Group) {
+	state := getState(g)
+	if !g.GetCoverage().HasReloadableFiles || len(g.GetGaps()) == 0 || state.isReloading || s.Now() < state.reloadTime || !s.Stores.HasOpenStore(g) {
+		return
+	}
+	state.isReloading = true
+	previous := g.GetCoverage().Durable
+	s.Stores.RunStoreJob(g, iosched.ColdRead, stores.StepBytes, (*segment.Store).ReloadFile, func(error) {
+		if state.isReloading = false; slices.Equal(previous, g.GetCoverage().Durable) {
+			state.reloadTime = s.Now() + reloadInterval
+		}
+	})
 }
 
 // retrySuspendedRange ends a gap whose I/O error has passed before any replica could supply the range.

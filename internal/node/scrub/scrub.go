@@ -36,6 +36,8 @@ func (s *Scrubber) Init(context *process.Context, dependencies Dependencies) {
 type groupState struct {
 	scrubTime            time.Duration
 	isRechecking         bool
+	isReloading          bool
+	reloadTime           time.Duration
 	isSuspended          bool // at the last visit
 	nextReadErrorLogTime time.Duration
 	suspendedRetryTime   time.Duration

@@ -11,7 +11,7 @@ import (
 	"pacelog/internal/wire"
 )
 
-// Only a restart tries skipped files again, so an error that hits every node must leave one replica with all of its
+// An error that hits every node should leave one replica with all of its
 // files. A store without a readable page therefore skips them only if a peer has just confirmed a complete store.
 
 const (

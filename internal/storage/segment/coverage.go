@@ -27,6 +27,7 @@ type Coverage struct {
 	LastDamage         Damage
 	HasSuspendedRanges bool // see RetrySuspendedRange
 	HasSkippedFiles    bool // see ReleaseSkippedFiles
+	HasReloadableFiles bool // see ReloadFile
 	// HungRanges are suspended because a read did not return. No error has shown that they are damaged.
 	HungRanges []Range
 	// RecordedLogStart is the latest argument of RecordLogStart that the store knows of, or 0.

@@ -75,6 +75,7 @@ func (s *Store) retireIfUnused(file *segmentFile) {
 	}
 	s.resident = slices.DeleteFunc(s.resident, func(other *segmentFile) bool { return other == file })
 	if !s.isSuspended(file) {
+		s.forgetPartlyReadFile(file)
 		s.obsoleteIDs = append(s.obsoleteIDs, file.id)
 		if file.written.hasReferences() {
 			s.obsoleteReferrers = append(s.obsoleteReferrers, file)

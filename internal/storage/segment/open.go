@@ -202,6 +202,9 @@ func (l *storeLoader) loadSegment(id int64) error {
 		}
 	}
 	if l.hasExtent(file) {
+		if file.hasUnreadSlot {
+			l.partlyReadFiles = append(l.partlyReadFiles, file)
+		}
 		l.markRecentlyUsed(file)
 		l.evictIndexes()
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/storage/segment"
-	"pacelog/internal/storage/segment/segmenttest"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/vfs/memfs"
 )
@@ -62,6 +61,13 @@ func retrySuspendedRanges(t *testing.T, store *segment.Store) {
 	}
 }
 
+func reloadFiles(t *testing.T, store *segment.Store) {
+	for range 100 {
+		_, err := store.ReloadFile()
+		require.NoError(t, err)
+	}
+}
+
 func TestPassingFaultDestroysNoSegment(t *testing.T) {
 	for name, startFault := range passingFaults {
 		for _, phase := range []string{"retry", "restart", "restart during the fault"} {
@@ -80,13 +86,14 @@ func TestPassingFaultDestroysNoSegment(t *testing.T) {
 				_, err = store.RetrySuspendedRange()
 				require.Error(t, err)
 				if phase == "restart during the fault" {
-					if reopened, _, err := segment.Open(fs, directory, smallOptions); err == nil {
-						runMaintenance(reopened)
+					if store, _, err = segment.Open(fs, directory, smallOptions); err == nil {
+						runMaintenance(store)
 					}
 				}
-				if endFaults(fs); phase != "retry" {
+				if endFaults(fs); phase == "restart" || store == nil {
 					store = openStore(t, fs)
 				}
+				reloadFiles(t, store)
 				retrySuspendedRanges(t, store)
 				writeAndSync(t, store, log.Batches[690:]) // as the flush repeats what was not durable
 				requireContent(t, store, log)
@@ -196,11 +203,27 @@ func TestOlderHeaderSlotIsNotSelectedForGood(t *testing.T) {
 					data[index] ^= 1
 				}
 			})
-			writeAndSync(t, openStore(t, snapshot), log.Batches[2:]) // enough files for a manifest
+			store = openStore(t, snapshot)
+			writeAndSync(t, store, log.Batches[2:]) // enough files for a manifest
+			requireContent(t, openStore(t, snapshot.Clone()), log)
+
 			endFaults(snapshot)
-			data, err := segmenttest.ReadRange(openStore(t, snapshot), segment.Range{End: log.End}, 1<<20)
-			require.NoError(t, err)
-			require.Equal(t, log.GetBytes(segment.Range{End: log.End}), data)
+			reloadFiles(t, store)
+			retrySuspendedRanges(t, store)
+			requireContent(t, store, log)
 		})
 	}
+}
+
+// A recovery gives the offsets after its last readable one to new records.
+func TestDroppedFileDoesNotReturn(t *testing.T) {
+	fs, log := memfs.New(1), generateLog(1, 2)
+	writeAndSync(t, openStore(t, fs), log.Batches)
+	passingFaults["zeros"](fs, ".seg")
+	store := openStore(t, fs)
+	require.True(t, store.GetCoverage().HasSkippedFiles)
+	require.NoError(t, store.DropSuspendedRanges())
+	endFaults(fs)
+	fs.PowerCycle()
+	require.Empty(t, openStore(t, fs).GetCoverage().Written)
 }

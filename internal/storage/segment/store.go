@@ -76,6 +76,7 @@ type Store struct {
 
 	syncMutex      sync.Mutex // serializes changes to header slots and to the manifest
 	isParentSynced bool
+	reloadCount    int    // selects the next file of ReloadFile
 	minParentSync  uint64 // the first of Options.ParentSyncs that is known to follow the directory's creation
 
 	markerMutex sync.Mutex // serializes updateMarker
@@ -91,6 +92,7 @@ type Store struct {
 	obsoleteIDs     []int64           // files without an extent, to be deleted
 	suspended       []suspendedExtent // see unreadable.go
 	skippedIDs      []int64           // files that Open could not use; see ReleaseSkippedFiles
+	partlyReadFiles []*segmentFile    // those in use with hasUnreadSlot
 	unsyncedIDs     []int64           // ascending; files of Write that may exist and have never been synced
 	marker          marker            // changes under markerMutex too
 	nextID          int64
@@ -120,6 +122,7 @@ func (s *Store) update(change func()) {
 	coverage := s.computeCoverage()
 	s.releaseSuspended(coverage.Durable)
 	coverage.HasSuspendedRanges, coverage.HasSkippedFiles = len(s.suspended) > 0, len(s.skippedIDs) > 0
+	coverage.HasReloadableFiles = len(s.skippedIDs)+len(s.partlyReadFiles) > 0
 	coverage.HungRanges, coverage.RecordedLogStart = s.listHungRanges(), s.marker.logStart
 	s.coverage.Store(coverage)
 }

@@ -158,12 +158,18 @@ func (s *Store) SuspendIfUnreadable(ranges []Range) {
 	}
 }
 
-// DropSuspendedRanges durably gives up the suspended ranges.
+// DropSuspendedRanges durably gives up the suspended ranges, and whatever Open could not read, so that their offsets can
+// be used again.
 func (s *Store) DropSuspendedRanges() error {
-	if !s.GetCoverage().HasSuspendedRanges {
+	if coverage := s.GetCoverage(); !coverage.HasSuspendedRanges && !coverage.HasReloadableFiles {
 		return nil
 	}
+	s.ReleaseSkippedFiles()
 	s.update(func() {
+		for _, file := range s.partlyReadFiles {
+			file.hasUnreadSlot = false
+		}
+		s.partlyReadFiles = nil
 		s.releaseSuspended([]Range{{0, math.MaxInt64}})
 		s.isManifestStale = true
 	})
@@ -173,7 +179,10 @@ func (s *Store) DropSuspendedRanges() error {
 	for isDone := false; err == nil && !isDone; { // Open would load a file that has left the manifest
 		isDone, _, err = s.DeleteStep(0)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.fs.SyncDirectory(s.directory)
 }
 
 func (f dataFile) loadMatchingSlot(expected *summary) (*header, error) {
