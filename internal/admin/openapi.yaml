@@ -540,6 +540,8 @@ components:
           type: array
         disk_free_bytes:
           type: integer
+        disk_replacement_ms:
+          type: integer
         disk_total_bytes:
           type: integer
         external_kafka_address:

@@ -75,7 +75,11 @@ func (l *layout) isNear(source, target *server) bool {
 }
 
 // canMove reports whether the move keeps the rack rule and any assignment, and does not stretch the group beyond peerDistance.
+// A sole replica does not move to a new disk.
 func (l *layout) canMove(group *placedGroup, source, target *server) bool {
+	if len(group.servers) == 1 && target.hasNewDisk {
+		return false
+	}
 	excess := l.getExcessDistance(target, group.servers, source)
 	return group.assigned == nil && (excess == 0 || excess < l.getExcessDistance(source, group.servers, nil)) &&
 		canJoin(target, group.servers, source, l.rackLimits[len(group.servers)])

@@ -50,6 +50,8 @@ type Node struct {
 	DiskBytes int64 `json:"placement_disk_bytes,omitempty"`
 	// ExternalKafkaAddress is that of the second Kafka listener, if any. It is empty before version.Cluster5.
 	ExternalKafkaAddress string `json:"external_kafka_address,omitempty"`
+	// DiskReplacementMillis is the Unix time at which the node last registered another incarnation. It is 0 before version.Cluster6.
+	DiskReplacementMillis int64 `json:"disk_replacement_ms,omitempty"`
 }
 
 // TopicConfig is a topic's configuration with defaults filled in. A negative limit means none.

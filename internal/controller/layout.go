@@ -13,6 +13,10 @@ import (
 // about twice as many peers. It is a variable for the measurement in journal/placement.md only.
 var peerDistance = 8
 
+// newDiskDuration is the time that an operator has to notice a node whose new disk is the bare mount point of its volume.
+// Peers cannot always tell the two apart, and mounting the volume hides what the node has stored since.
+const newDiskDuration = 24 * time.Hour
+
 // goldenRatio is 2^64 divided by the golden ratio. Its multiples spread evenly over the uint64 range.
 const goldenRatio = 0x9e3779b97f4a7c15
 
@@ -26,6 +30,8 @@ type server struct {
 	isFailed  bool // see View.FailedNodes
 	// lacksSoleReplica means that a group whose only voter it is has no leader, as when its volume is not mounted.
 	lacksSoleReplica bool
+	// hasNewDisk means that the node was rebuilt within newDiskDuration. It gets sole replicas only if no other node can.
+	hasNewDisk bool
 	// isEligible means that the node keeps its replicas: it is neither leaving nor dead for too long.
 	isEligible     bool
 	groups         []*placedGroup // data groups only
@@ -86,6 +92,7 @@ func newLayout(catalog *Catalog, view View) *layout {
 		if incarnation, isKnown := view.Incarnations[node.ID]; isKnown && incarnation != node.Incarnation {
 			s.isAlive = false // an initial voter with the registered incarnation would never exist
 		}
+		s.hasNewDisk = node.DiskReplacementMillis != 0 && view.TimeMillis-node.DiskReplacementMillis < newDiskDuration.Milliseconds()
 		s.isFull = slices.Contains(view.FullNodes, node.ID)
 		s.isFailed = slices.Contains(view.FailedNodes, node.ID)
 		l.ring, l.servers[node.ID] = append(l.ring, s), s

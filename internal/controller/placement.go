@@ -65,7 +65,8 @@ func (l *layout) placeGroups(groups []*placedGroup, topic *Topic) *Error {
 			index := s.ringIndex
 			if len(members) == 0 {
 				return cost{
-					2*toInt(s.isFailed) + toInt(s.State != NodeActive), s.getWeightedCount(topicLeaderCounts[index] + 1),
+					4*toInt(s.isFailed) + 2*toInt(s.State != NodeActive) + toInt(s.hasNewDisk && topic.ReplicaCount == 1),
+					s.getWeightedCount(topicLeaderCounts[index] + 1),
 					s.getWeightedCount(leaderCounts[index] + 1), s.getWeightedCount(topicLoads[index] + 1), s.getWeightedLoad(),
 				}, s.isAlive
 			}

@@ -22,7 +22,7 @@ func Plan(catalog *Catalog, view View, command Command) ([]batch.Record, *Error)
 func planCommand(catalog *Catalog, view View, command Command) ([]batch.Record, *Error) {
 	switch {
 	case command.RegisterNode != nil:
-		return planRegisterNode(catalog, *command.RegisterNode)
+		return planRegisterNode(catalog, view, *command.RegisterNode)
 	case command.ReplaceProcess != nil:
 		return planReplaceProcess(catalog, command.ReplaceProcess)
 	case command.SetNodeState != nil:

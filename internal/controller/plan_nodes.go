@@ -33,13 +33,16 @@ func PlanBootstrap(seeds []Node, initialVoters []InitialVoter, clusterVersion ve
 	return append(records, newGroupRecord(&Group{ID: ids.MetadataGroup, InitialVoters: initialVoters}))
 }
 
-func planRegisterNode(catalog *Catalog, node Node) ([]batch.Record, *Error) {
+func planRegisterNode(catalog *Catalog, view View, node Node) ([]batch.Record, *Error) {
 	if node.ID < 0 || node.ID > ids.MaxNode || node.Incarnation == 0 {
 		return nil, newError(CodeInvalid, "node ID %d must be from 0 to %d, and incarnation %d must not be 0", node.ID, ids.MaxNode, node.Incarnation)
 	}
 	node.State = NodeActive
 	if previous := catalog.Nodes[node.ID]; previous != nil {
-		node.State, node.WasDrained = previous.State, previous.WasDrained
+		node.State, node.WasDrained, node.DiskReplacementMillis = previous.State, previous.WasDrained, previous.DiskReplacementMillis
+		if node.Incarnation != previous.Incarnation && catalog.ClusterVersion >= version.Cluster6 {
+			node.DiskReplacementMillis = view.TimeMillis
+		}
 		if node == *previous {
 			return nil, nil
 		}

@@ -243,7 +243,7 @@ func (s *Service) registerSelf() {
 			self.DiskBytes = registered.DiskBytes
 		}
 		stored := *registered
-		stored.State, stored.WasDrained = "", false
+		stored.State, stored.WasDrained, stored.DiskReplacementMillis = "", false, 0
 		if stored == self {
 			return
 		}
