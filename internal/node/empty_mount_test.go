@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/storage/vfs/memfs"
 )
@@ -176,17 +177,33 @@ func TestSnapshotOfASupersededVolumeIsRefused(t *testing.T) {
 	s.requireConvergence("a")
 }
 
+// The metadata leader has restarted, so it takes the answer of the mount point for that of the sole voter.
 func TestVolumeIsRefusedAfterADeletionWithoutIt(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t)
-	incarnation := s.third.node.directory.GetIncarnation()
-	volume := s.replaceVolume(s.third, memfs.New(11))
+	s.setReplicaCount(1)
+	holder := s.findLeader()
+	incarnation := holder.node.directory.GetIncarnation()
+	volume := s.replaceVolume(holder, memfs.New(11))
 	s.runFor(10 * time.Second)
-	s.executeOn(s.leader, topicDeletion)
+	s.restartAllMembers()
+	s.runFor(10 * time.Second)
+	s.executeOn(holder, topicDeletion)
 	s.runFor(time.Second)
 	s.cutPower(s.members...)
-	s.start(s.leader)
-	s.replaceVolume(s.third, volume)
+	s.start(s.members[holder.id%3])
+	s.replaceVolume(holder, volume)
 	s.runFor(10 * time.Second)
-	require.NotEqual(t, incarnation, s.third.node.directory.GetIncarnation())
+	require.NotEqual(t, incarnation, holder.node.directory.GetIncarnation())
+}
+
+func TestVolumeReturnsAfterTheDeletionOfATopicThatHasReplacedIt(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t)
+	s.createTopicWithConfig("other", 1, nil)
+	holder, volume := s.startSoleReplicaOnAnEmptyMountPoint()
+	s.executeOn(holder, controller.Command{DeleteTopic: &controller.DeleteTopic{Name: "other"}})
+	s.runFor(time.Second)
+	s.replaceVolume(holder, volume)
+	s.waitUntil("the sole replica leads", func() bool { return s.findLeader() == holder })
 }

@@ -10,7 +10,7 @@ import (
 
 // A node can start before its volume is mounted, so a disk that another has superseded may return. Each incarnation is
 // a separate member to consensus, and one that returns is like a node that was down. Its witnesses therefore keep its
-// position, and retire it only once the cluster has relied on its loss: at a recovery, and at a topic's deletion.
+// position, and retire it only once the cluster has relied on its loss: at the recovery or deletion of a group that has it as a member.
 //
 // A superseded incarnation is also in the retired list of the current position, so whoever lacks its position refuses it.
 
@@ -58,37 +58,59 @@ func (s *peerState) setPosition(next peerWALPosition) {
 	s.position = next
 }
 
-// ObserveMembership takes a committed membership before the route of its group has it. A recovery has taken the
-// superseded disks for lost, and they could form the group's former majority.
+// ObserveMembership takes a committed membership before the route of its group has it. A recovery has taken the group's
+// superseded disks for lost, and they could form its former majority.
 func (d *Detector) ObserveMembership(id ids.Group, membership *raft.Membership) {
-	known := &raft.Membership{}
-	if route := d.Routes.FindRoute(id); route != nil && route.Membership != nil {
-		known = route.Membership
-	}
-	if membership.IsRecoveredSince(known) {
-		d.retireSuperseded()
+	if membership.IsRecoveredSince(d.getKnownMembership(id)) {
+		d.retireSuperseded(id)
 	}
 }
 
-// ObserveCatalog takes each published catalog. A deletion accepts the answer of a node's current disk as proof that
-// the topic's replicas are gone, and a superseded disk could acknowledge appends to them.
+// getKnownMembership has no members if this node has heard of none.
+func (d *Detector) getKnownMembership(id ids.Group) *raft.Membership {
+	if route := d.Routes.FindRoute(id); route != nil && route.Membership != nil {
+		return route.Membership
+	}
+	return &raft.Membership{}
+}
+
+// ObserveCatalog takes each published catalog, before the routes of deleted groups are dropped. A deletion accepts the
+// answer of a node's current disk as proof that the topic's replicas are gone, and a superseded disk could acknowledge
+// appends to them.
 func (d *Detector) ObserveCatalog(catalog *controller.Catalog, mayDelete bool) {
 	previous := d.observedCatalog
+	if mayDelete && previous != nil {
+		for _, id := range previous.GetGroupIDs() {
+			if catalog.IsDeleted(id) || catalog.IsHiddenGroup(id) && !previous.IsHiddenGroup(id) {
+				d.retireSuperseded(id)
+			}
+		}
+	}
 	d.observedCatalog = catalog
-	isNewlyDeleted := func(id ids.Group) bool {
-		return catalog.IsDeleted(id) || catalog.IsHiddenGroup(id) && !previous.IsHiddenGroup(id)
-	}
-	if mayDelete && previous != nil && slices.ContainsFunc(previous.GetGroupIDs(), isNewlyDeleted) {
-		d.retireSuperseded()
-	}
 }
 
-func (d *Detector) retireSuperseded() {
+// retireSuperseded retires the superseded disks of each node where one may be a member of a group. To any other, the group is one that has
+// moved away while its node was down.
+func (d *Detector) retireSuperseded(id ids.Group) {
 	for _, p := range d.Peers.ListPeers() {
-		if state := getPeerState(p); len(state.superseded) > 0 {
+		if state := getPeerState(p); len(state.superseded) > 0 && d.mayHaveSupersededMember(id, p.ID) {
 			state.superseded = nil
 			d.savePosition(p)
 			d.WAL.RequestWrite()
 		}
 	}
+}
+
+// mayHaveSupersededMember errs toward true if the announced membership may be outdated.
+func (d *Detector) mayHaveSupersededMember(id ids.Group, node ids.Node) bool {
+	members := d.getKnownMembership(id).Members
+	if len(members) == 0 || d.observedCatalog == nil || d.observedCatalog.Groups[id] == nil {
+		return true
+	}
+	if !slices.ContainsFunc(members, func(member raft.Member) bool { return member.Node == node }) {
+		return slices.Contains(d.observedCatalog.Groups[id].Voters, node)
+	}
+	// Only a member on the node's current disk shows that the earlier ones have been replaced.
+	current := getPeerState(d.Peers.EnsurePeer(node)).position.incarnation
+	return slices.ContainsFunc(members, func(member raft.Member) bool { return member.Node == node && member.Incarnation != current })
 }

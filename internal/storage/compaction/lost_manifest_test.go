@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/vfs/memfs"
 )
 
@@ -67,6 +68,22 @@ func TestReplacedRecordsDoNotReturnWithoutManifestAndReplacement(t *testing.T) {
 			require.NoError(t, r.fs.Remove(file.Path))
 		}
 	}
+	r.reopen(t)
+	require.Equal(t, []segment.Range{{Start: compactionPoint, End: log.End}}, r.store.GetCoverage().Written)
+}
+
+// The manifest is on the primary, so it outlasts the return of a secondary data directory to a state before the pass.
+func TestReplacedRecordsDoNotReturnWithAnOlderSecondary(t *testing.T) {
+	const compactionPoint = 50
+	log, r := buildLog(100, func(index int) (int, int) { return index % 20, 100 }), newReplica(t, 1, segment.Options{})
+	r.write(t, log.Batches)
+	snapshot := r.fs.Clone()
+	r.compact(t, Target{CompactionPoint: compactionPoint})
+	manifestPath := path.Join(r.store.GetDirectory(), "manifest")
+	manifest, err := vfs.ReadSmallFile(r.fs, manifestPath)
+	require.NoError(t, err)
+	require.NoError(t, vfs.WriteSmallFile(snapshot, manifestPath, manifest))
+	r.fs = snapshot
 	r.reopen(t)
 	require.Equal(t, []segment.Range{{Start: compactionPoint, End: log.End}}, r.store.GetCoverage().Written)
 }
