@@ -78,9 +78,33 @@ func (r *reader) readExtent(fileNumber int, offset, length int64) ([]byte, error
 		} else if err != nil && !errors.Is(err, io.EOF) {
 			return nil, err
 		}
+		if r.ring.rereadsInvalidSectors {
+			rereadInvalidSectors(file, extent[:byteCount&^(pageBytes-1)], offset)
+		}
 	}
 	clear(extent[byteCount:])
 	return extent, nil
+}
+
+// rereadInvalidSectors replaces each sector of extent that names no record by the result of a second read, if that does.
+func rereadInvalidSectors(file vfs.File, extent []byte, offset int64) {
+	hasRecord := func(sector []byte) bool {
+		id, _ := decodeSector(sector)
+		return id.position != noPosition
+	}
+	var second []byte
+	for start := 0; start < len(extent); start += sectorBytes {
+		if hasRecord(extent[start:]) {
+			continue
+		}
+		if second == nil {
+			second = vfs.NewBuffer(len(extent))
+			_, _ = file.ReadAt(second, offset) // what it does not fill names no record
+		}
+		if hasRecord(second[start:]) {
+			copy(extent[start:], second[start:start+sectorBytes])
+		}
+	}
 }
 
 // readSector returns the sector at position. The caller will need all pages up to neededEnd.

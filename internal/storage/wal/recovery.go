@@ -44,7 +44,7 @@ func SalvagePayloads(fs vfs.FS, directory string, replay func(sequence uint64, p
 }
 
 func replayIntactPayloads(fs vfs.FS, directory string, replay func(sequence uint64, payload []byte) error) error {
-	files := &ring{fs: fs, directory: directory}
+	files := &ring{fs: fs, directory: directory, rereadsInvalidSectors: true}
 	defer func() { _ = files.closeFiles() }() // nothing was written
 	if err := files.readManifest(); errors.Is(err, vfs.ErrNewerFormat) {
 		return err

@@ -51,6 +51,8 @@ func (m *mapping) rotateTo(generation int64) {
 
 // ring maps positions to equal files. The manifest stores the mapping, and changes only when files are added.
 type ring struct {
+	// rereadsInvalidSectors is for a salvage, which passes over what it cannot decode.
+	rereadsInvalidSectors bool
 	mapping
 	fs        vfs.FS
 	directory string

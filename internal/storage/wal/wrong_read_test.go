@@ -32,3 +32,23 @@ func TestOneWrongReadNeverShortensTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestOneWrongReadHidesNoPayloadFromASalvage(t *testing.T) {
+	fs, _ := newFilledLog(t)
+	totalCount := 0
+	fs.SetReadHook(func(string, int64, []byte) { totalCount++ })
+	require.NoError(t, SalvagePayloads(fs, testDirectory, ignorePayload))
+	for wrongIndex := range totalCount {
+		readCount, payloadCount := 0, 0
+		fs.SetReadHook(func(_ string, _ int64, data []byte) {
+			if readCount++; readCount == wrongIndex+1 {
+				clear(data)
+			}
+		})
+		require.NoError(t, SalvagePayloads(fs, testDirectory, func(uint64, []byte) error {
+			payloadCount++
+			return nil
+		}))
+		require.Equal(t, 10, payloadCount, "read %d", wrongIndex)
+	}
+}
