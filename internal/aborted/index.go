@@ -29,6 +29,11 @@ type Entry struct {
 	Level                   uint8
 }
 
+// isSameTransactionOrPage holds if listed covers all that e does.
+func (e Entry) isSameTransactionOrPage(listed Entry) bool {
+	return listed.LastOffset == e.LastOffset && listed.ProducerID == e.ProducerID && listed.PageOffset == e.PageOffset && listed.FirstOffset <= e.FirstOffset
+}
+
 // Index is a value: no method modifies what a copy can see.
 type Index struct {
 	// Start is above the marker of every transaction that has been dropped.
@@ -39,6 +44,16 @@ type Index struct {
 // AddTransaction records the transaction whose marker is the latest.
 func (x *Index) AddTransaction(producerID, firstOffset, markerOffset int64) {
 	x.Entries = append(x.Entries, Entry{FirstOffset: firstOffset, LastOffset: markerOffset, ProducerID: producerID})
+}
+
+// TryInsertTransaction records a transaction that ends at lastOffset, before later markers. It fails if a page covers that offset.
+func (x *Index) TryInsertTransaction(producerID, firstOffset, lastOffset int64) bool {
+	index := findFirstEntry(x.Entries, lastOffset+1)
+	if index < len(x.Entries) && x.Entries[index].Level > 0 {
+		return false
+	}
+	x.Entries = slices.Insert(slices.Clip(x.Entries), index, Entry{FirstOffset: firstOffset, LastOffset: lastOffset, ProducerID: producerID})
+	return true
 }
 
 // DropBelow forgets the transactions that end below offset, where no replica may hold an aborted record.
@@ -69,7 +84,9 @@ func (x *Index) PlanPage(minLength int) []byte {
 		_, end := x.findLevel(x.Entries[start].Level)
 		if end-start >= minLength {
 			var w wire.Writer
-			encodeEntries(&w, x.Entries[start:min(end, start+maxPageLength)])
+			// Entries with an equal LastOffset, which only a recovery inserts, stay in one page.
+			end = min(end, findFirstEntry(x.Entries, x.Entries[min(end, start+maxPageLength)-1].LastOffset+1))
+			encodeEntries(&w, x.Entries[start:end])
 			return w.Buffer
 		}
 		start = end
@@ -78,6 +95,7 @@ func (x *Index) PlanPage(minLength int) []byte {
 }
 
 // AddPage replaces the entries of a page from PlanPage, whose marker is at pageOffset. The index may have changed since.
+// It ignores a page that lacks one of the entries that it would replace, as after a recovery that has lost a marker.
 func (x *Index) AddPage(page []byte, pageOffset int64) {
 	r := wire.Reader{Buffer: page}
 	entries := decodeEntries(&r)
@@ -91,6 +109,11 @@ func (x *Index) AddPage(page []byte, pageOffset int64) {
 	}
 	reference := Entry{FirstOffset: last.LastOffset, LastOffset: last.LastOffset, PageOffset: pageOffset, Level: last.Level + 1}
 	for _, entry := range x.Entries[start:end] {
+		index := slices.IndexFunc(entries, entry.isSameTransactionOrPage)
+		if index < 0 {
+			return
+		}
+		entries = entries[index+1:]
 		reference.FirstOffset = min(reference.FirstOffset, entry.FirstOffset)
 	}
 	x.Entries = slices.Concat(x.Entries[:start], []Entry{reference}, x.Entries[end:])

@@ -137,3 +137,20 @@ func TestIndexStaysSmallAndSearchNeedsEveryPage(t *testing.T) {
 	_, err = log.findSet(1000, 1010)
 	require.ErrorIs(t, err, ErrMissingPage)
 }
+
+func TestPageAfterALostOneKeepsTheEarlierTransactions(t *testing.T) {
+	t.Parallel()
+	var original Index
+	recovered := testLog{pages: map[int64][]byte{}}
+	for number := range int64(7) {
+		page := original.PlanPage(3)
+		if original.AddPage(page, 2*number+1); number != 3 {
+			recovered.addPage(page, 2*number+1)
+		}
+		original.AddTransaction(7, 2*number, 2*number+1)
+		recovered.index.AddTransaction(7, 2*number, 2*number+1)
+	}
+	set, err := recovered.findSet(0, 14)
+	require.NoError(t, err)
+	require.Len(t, set, 7)
+}

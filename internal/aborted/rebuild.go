@@ -27,6 +27,24 @@ func StartScan(start, end, logEnd int64) Search {
 	return Search{start: start, end: end, rebuild: &rebuild{nextOffset: start, lastOffset: logEnd - 1}}
 }
 
+// StartRebuild returns a search without an index, for the transactions with a record in offsets and a marker below markerEnd.
+func StartRebuild(offsets Range, markerEnd int64) Search {
+	return Search{start: offsets.Start, end: offsets.End, rebuild: &rebuild{nextOffset: offsets.Start, lastOffset: markerEnd - 1}}
+}
+
+// MarkLoss tells an unfinished search from StartRebuild that its next read may lack markers.
+func (s *Search) MarkLoss() {
+	for index := range s.rebuild.open {
+		s.rebuild.open[index].mayHaveLostMarker = true
+	}
+}
+
+// AbandonRebuild ends an unfinished search from StartRebuild whose next read is impossible.
+func (s *Search) AbandonRebuild() {
+	s.MarkLoss()
+	s.advanceRebuild(s.rebuild.lastOffset + 1)
+}
+
 func (s *Search) findLostRange(offset int64) (lost Range, isLost bool) {
 	index := slices.IndexFunc(s.lostRanges, func(lost Range) bool { return lost.Start <= offset && offset < lost.End })
 	if index < 0 {

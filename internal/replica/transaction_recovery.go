@@ -36,7 +36,7 @@ func (r *Replica) NewLostState(keptCount int, request *StateRequest) SharedState
 	}
 	scan := &transactionScan{
 		state: State{Aborted: start.copyTransactions().Aborted}, nextOffset: request.FirstUnappliedOffset,
-		compactionPoint: max(r.state.CompactionPoint, r.localCoverage.coverage.GetCompactionPoint()),
+		compactionPoint: max(r.state.CompactionPoint, r.localCoverage.coverage.MaxPassPoint),
 	}
 	for _, open := range start.open.list {
 		if open.firstOffset >= scan.compactionPoint {
@@ -76,7 +76,22 @@ func (s *transactionScan) applyBatch(data batch.Batch) {
 		return
 	}
 	if s.nextOffset = data.GetNextOffset(); data.IsTransactional() && (data.IsControl() || data.GetBaseOffset() >= s.compactionPoint) {
+		s.endEarlierTransaction(data)
 		s.state.applyTransactionalBatch(data)
+	}
+}
+
+// endEarlierTransaction precedes a batch. If that commits a transaction which began after the producer's open one, the
+// marker of the open one is lost. Only the records before the committed transaction then count as aborted.
+func (s *transactionScan) endEarlierTransaction(data batch.Batch) {
+	open := s.state.open.findTransaction(data.GetProducerID())
+	if open == nil || !data.IsControl() {
+		return
+	}
+	marker := data.DecodeMarker()
+	start := data.GetBaseOffset() - marker.OffsetCount
+	if marker.IsCommit && open.firstOffset < start && s.state.Aborted.TryInsertTransaction(open.ProducerID, open.firstOffset, start-1) {
+		s.state.open.addBatch(data)
 	}
 }
 
@@ -110,4 +125,13 @@ func (r *Replica) adoptScannedTransactions(states []SharedState) {
 	if len(s.open.list) > 0 || len(s.Aborted.Entries) > 0 {
 		s.clusterVersion = max(s.clusterVersion, version.Cluster5) // A salvaged WAL may lack that entry.
 	}
+}
+
+// GetLossEnd returns an offset from which no recovery has given up a record.
+func (s *State) GetLossEnd() int64 {
+	end := max(s.LastRecovery.Offset, s.getUnlistedLossEnd())
+	for _, lost := range s.lostRanges {
+		end = max(end, lost.End)
+	}
+	return end
 }

@@ -33,6 +33,8 @@ const (
 	replyError
 )
 
+var errOffsetNotInCopy = errors.New("the answer lacks offset")
+
 // Fill is a range that the replica being recovered takes from another copy of its group.
 type Fill struct {
 	Node    ids.Node      `json:"node"`
@@ -53,33 +55,46 @@ func (s *Service) fillGaps(g *group.Group, fills []Fill, done func(error)) {
 		return
 	}
 	fill := fills[0]
-	s.Calls.StartCall(fill.Node, transport.Bulk, methodReadCopy, rpc.EncodeJSON(CopyRead{g.ID, fill}), fillTimeout,
-		func(result rpc.Result) {
-			fail := func(err error) {
-				done(fmt.Errorf("copy offsets %d to %d from node %d: %w",
-					fill.Offsets.Start, fill.Offsets.End-1, fill.Node, err))
-			}
-			blocks, err := decodeCopyReply(result, fill.Offsets)
+	fail := func(err error) {
+		done(fmt.Errorf("copy offsets %d to %d from node %d: %w", fill.Offsets.Start, fill.Offsets.End-1, fill.Node, err))
+	}
+	readCopy := func(offsets segment.Range, done func([]segment.Block, error)) {
+		request := CopyRead{g.ID, Fill{fill.Node, fill.StoreID, offsets}}
+		s.Calls.StartCall(fill.Node, transport.Bulk, methodReadCopy, rpc.EncodeJSON(request), fillTimeout, func(result rpc.Result) {
 			if g.IsClosed || s.IsStopped() {
-				err = nodeerr.ErrUnavailable
+				done(nil, nodeerr.ErrUnavailable)
+			} else {
+				done(decodeCopyReply(result, offsets))
 			}
+		})
+	}
+	writeBlocks := func(blocks []segment.Block, err error) {
+		if err != nil {
+			fail(err)
+			return
+		}
+		remaining, byteCount := slices.Clone(fills), 0
+		if remaining[0].Offsets.Start = blocks[len(blocks)-1].End; remaining[0].Offsets.Start >= fill.Offsets.End {
+			remaining = remaining[1:]
+		}
+		for _, block := range blocks {
+			byteCount += len(block.Encoded)
+		}
+		s.writeDurably(g, blocks, byteCount, func(err error) {
 			if err != nil {
 				fail(err)
-				return
+			} else {
+				s.fillGaps(g, remaining, done)
 			}
-			remaining := slices.Clone(fills)
-			remaining[0].Offsets.Start = blocks[len(blocks)-1].End
-			if remaining[0].Offsets.Start >= fill.Offsets.End {
-				remaining = remaining[1:]
-			}
-			s.writeDurably(g, blocks, len(result.Payload), func(err error) {
-				if err != nil {
-					fail(err)
-				} else {
-					s.fillGaps(g, remaining, done)
-				}
-			})
 		})
+	}
+	readCopy(fill.Offsets, func(blocks []segment.Block, err error) {
+		if err != nil {
+			fail(err)
+		} else {
+			removeAborted(s.Limits.Segments, blocks, max(g.GetState().PurgePoint, g.GetCoverage().MaxProgress.PurgedPoint), readCopy, writeBlocks)
+		}
+	})
 }
 
 func (s *Service) writeDurably(g *group.Group, blocks []segment.Block, estimatedBytes int, done func(error)) {
@@ -115,7 +130,7 @@ func decodeCopyReply(result rpc.Result, requested segment.Range) ([]segment.Bloc
 	blocks, err := segment.DecodeBlocks(content)
 	if err == nil && (len(blocks) == 0 || blocks[0].Start > requested.Start ||
 		blocks[len(blocks)-1].End <= requested.Start) {
-		err = fmt.Errorf("the answer lacks offset %d", requested.Start)
+		return nil, fmt.Errorf("%w %d", errOffsetNotInCopy, requested.Start)
 	}
 	return blocks, err
 }

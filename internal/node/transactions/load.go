@@ -76,7 +76,7 @@ func (p *partition) replayRecord(record *batch.Record) (err error) {
 		e = p.addEntry(string(record.Key))
 	}
 	e.state, err = decodeState(e.id, record.Value)
-	e.predatesRecovery = record.Offset < p.group.GetState().LastRecovery.Offset
+	e.loadedOffset = record.Offset
 	p.noteUpdate(e)
 	return err
 }
@@ -84,10 +84,11 @@ func (p *partition) replayRecord(record *batch.Record) (err error) {
 // finishLoad resumes the timeouts and the markers, and then serves the requests that have waited.
 func (p *partition) finishLoad() {
 	p.isLoaded = true
+	lossEnd := p.group.GetState().GetLossEnd()
 	for element := p.byUpdate.Front(); element != nil; element = element.Next() {
 		e := element.Value.(*entry)
 		e.deadline = p.service.Now() + e.timeout
-		if e.predatesRecovery {
+		if e.loadedOffset < lossEnd { // A recovery may have lost a later record.
 			e.fenceProducer(p)
 			p.writer.markDirty(e)
 		}

@@ -26,6 +26,9 @@ const (
 	outcomeOngoing outcome = iota
 	outcomeCommit
 	outcomeAbort
+	// outcomeCommitBeforeNext is outcomeCommit once the producer's next transaction has begun. Every group has then had
+	// the marker, so only one that a recovery has deprived of it still asks.
+	outcomeCommitBeforeNext
 )
 
 // fetchOutcome asks the coordinator of transaction. forcesAbort first makes an ongoing one time out.
@@ -75,7 +78,9 @@ func (s *Service) applyOutcome(g *group.Group, term uint64, transaction replica.
 	case !s.prepareLeader(g):
 		done(nodeerr.ErrNotLeader)
 	default:
-		s.proposeMarker(g, replica.MarkerProposal{Transaction: transaction, IsCommit: result == outcomeCommit, CoordinatorEpoch: -1}, done)
+		// After a gap that swallowed the marker, the next transaction's records count as part of this one.
+		isCommit := result == outcomeCommit || result == outcomeCommitBeforeNext && len(g.GetState().ListLostOffsets()) == 0
+		s.proposeMarker(g, replica.MarkerProposal{Transaction: transaction, IsCommit: isCommit, CoordinatorEpoch: -1}, done)
 	}
 }
 
@@ -155,6 +160,8 @@ func (s *Service) serveOutcome(payload []byte, reply func([]byte)) {
 			switch {
 			case asked == e.ongoing.Transaction:
 				result = outcomeOngoing
+			case asked == e.ended.Transaction && e.isCommit && e.isOngoing():
+				result = outcomeCommitBeforeNext
 			case asked == e.ended.Transaction && e.isCommit:
 				result = outcomeCommit
 			default:

@@ -50,8 +50,8 @@ type entry struct {
 	element   *list.Element // nil once the ID has expired
 	byteCount int
 	isActive  bool
-	// predatesRecovery means that a recovery of the group may have lost records after the one that was loaded.
-	predatesRecovery bool
+	// loadedOffset is that of the record from which this term has loaded the state.
+	loadedOffset int64
 
 	isDirty     bool
 	writeNumber uint64 // of the write with the latest change

@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/ids"
+	"pacelog/internal/replica"
+	"pacelog/internal/storage/segment"
+)
+
+// listLoss commits that a recovery has given up offsets, which the replicas nevertheless keep.
+func (s *scenario) listLoss(leader *server, group ids.Group, offsets segment.Range) {
+	s.awaitCall("the loss", func(done func(error)) {
+		leader.getReplica(group).CommitLoss([]segment.Range{offsets}, time.Hour, done)
+	})
+}
+
+// The gap may have held the epoch of a successor.
+func TestGapInACoordinatorsLogFencesTheProducersBeforeIt(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 3, 3, func(s *scenario) {
+		id := s.createCoordinators(time.Hour, s.isRemoteCoordinator)
+		open := s.writeTransaction(s.initClient(id, true), "a")
+		group, leader := s.findCoordinator(id)
+		s.listLoss(leader, group, segment.Range{End: leader.getReplica(group).GetState().NextOffset})
+		s.moveCoordinator(id, s.leader)
+		s.waitUntil("the abort", 10*time.Second, func() bool { return len(open.endedGroups) > 0 })
+		require.ErrorIs(t, s.tryEnd(open, true), replica.ErrFencedEpoch)
+	})
+}
