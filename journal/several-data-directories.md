@@ -34,8 +34,13 @@ The costs:
 
 A missing directory is refused rather than rebuilt, because the usual cause is a mount. The flag that abandons it takes the directory's ID. A boolean that stayed in a unit file would hide the next failed mount.
 
+The scripts failed for a reason. A compaction pass ends by saving the manifest, which is on the primary. `Open` lays the manifest's extents over the older files before it drops those whose files are missing,
+so the replaced records become a gap and do not return (`TestReplacedRecordsDoNotReturnWithAnOlderSecondary`). What remains is a purge on the other replicas between a pass's last output and that save.
+
 An older disk is noticed by a counter that is renamed on the secondary, and then on the primary, once a second. An exact check would add two directory syncs to every segment sync.
 The first version did not sync the primary's rename, like the [marker](copies.md). A power loss could then take the witness back arbitrarily far, so it is synced now: one more sync per secondary and second on the WAL's disk.
+
+An exact check would not save the records of a sole replica, which only the rolled-back disk had. It would replace a gap in some partitions, which reads and the status report, by a quarantine of all.
 
 Earlier releases must refuse such a node. The identity's `format` is the cluster version, which is 2 on a node without a cluster, so the file's own version is raised instead.
 

@@ -22,7 +22,20 @@ Each start still added a boot to the preallocated WAL, which keeps 128. A witnes
 | The witness stores that the whole incarnation is contradicted | The original volume could then not return after a snapshot was started by mistake |
 | A witness rejects any history that does not reach its position | Healthy nodes would be rebuilt when a witness returns from a long absence |
 
-**Limits.** The node is still accepted if it cannot even create an empty file, starts 128 times, and every witness then restarts; or if it starts 128 times without reaching a witness.
-Its vote floor then protects the records only while their holder answers.
+**Two paths remained.** The node was still accepted if it could not even create an empty file, started 128 times, and every witness then restarted; or if it started 128 times without reaching a witness.
+Both came from the history that no longer reached the witness's position.
 
-**Test.** `TestRolledBackNodeWithAFullDiskStaysContradicted`.
+**Second fix.** From cluster version 6, a node stores for each peer the newest boot that this peer has confirmed. Its history keeps those boots, the first one, the four after each, and the last 128.
+A peer gets the history from its own confirmed boot on. A witness of lost writes has a position at or after that boot, so the existing rule contradicts the node, however often it starts.
+A peer with an older position has been rolled back itself, and accepts the node. A boot inherits the start sequence of the omitted ones before it, so that each kept boot still shows where it ended.
+
+| Rejected | Why |
+|---|---|
+| Keep all boots | A node that restarts every 2 s would add 0.9 MB a day to each handshake and each node state |
+| Send every peer the history from the first boot | One witness that returns with an old disk would have all other nodes rebuilt |
+
+**Cost.** One WAL record per peer and start. An intact node is rebuilt if a witness has recorded a boot more than four after the last that the node saw it confirm, and then misses 128 more.
+
+**Limit.** A snapshot from before the finalization of version 6 has no confirmed boots, and keeps only the last 128.
+
+**Tests.** `TestRolledBackNodeWithAFullDiskStaysContradicted`, `TestRolledBackNodeIsContradictedAfterManyStartsWithoutAWitness`, `TestIntactNodeIsAcceptedAfterManyStartsWithoutAWitness`.

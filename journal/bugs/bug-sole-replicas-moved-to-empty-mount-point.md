@@ -8,4 +8,4 @@ single-replica groups from healthy nodes to those two, and the sources deleted t
 **Fix.** Balancing by count and by bytes share one predicate for receivers, which excludes such a node. Repairs still use it, because a disk that is lost for good must not block them.
 `TestBalancingMovesNoReplicaToANodeThatLacksItsSoleReplica` fails without it.
 
-**Limit.** A node that held no sole replica looks like one with a replaced disk, and receives moves. The guarantees therefore say to keep the mount point's directory until the cluster is healthy.
+**Limit.** A node that held no sole replica looked like one with a replaced disk, and received moves. [A later fix](bug-bare-mount-point-hides-acknowledged-appends.md) covers it.

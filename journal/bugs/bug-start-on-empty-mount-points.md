@@ -41,3 +41,13 @@ What relies on a disk's loss is a recovery and a topic's deletion, so those two 
 Before that, and on an earlier release, a restarted witness takes a superseded disk for retired, which is the safe side.
 
 The simulator swaps a volume and its mount point up to four times. `TestVolumeIsRefusedAfterADeletionWithoutIt` fails without the retirement.
+
+## Unrelated deletions and recoveries
+
+Any deletion or recovery retired every superseded disk, so a sole replica on a returning volume needed `group recover` because another topic had been deleted.
+Two changes end most of that. A node on a [bare mount point](bug-bare-mount-point-hides-acknowledged-appends.md) no longer joins, so its volume is not superseded.
+And a witness retires a node's earlier disks only if the deleted or recovered group may still have one as a member. To a group that has replaced it, the volume is an ordinary removed replica.
+
+A witness that knows no membership of the group retires them all. A disk that one such group counted on is still quarantined whole, because a witness confirms a boot and not a replica.
+
+`TestVolumeReturnsAfterTheDeletionOfATopicThatHasReplacedIt` fails without the change. `TestVolumeIsRefusedAfterADeletionWithoutIt` used a group that had replaced the volume; it now deletes one whose sole voter is on it, and fails without the retirement.

@@ -1,0 +1,32 @@
+# Mounting a volume hid appends that the node had acknowledged without it
+
+**Found by.** A model that had not written the code, testing the operator's tools. The guarantees had admitted it.
+
+**How it showed.** A node restarted before its volume was mounted, and rejoined as if it had a new disk. A new topic with one replica got partitions there.
+Mounting the volume hid their records. With two such nodes in turn and the third one stopped, the same happened to three replicas.
+
+**Cause.** Nothing on the node tells a bare mount point from a replaced disk, which must rejoin by itself.
+
+**Fix.** Its peers can tell.
+
+- A node sends the mount point and the mount's root of its data directory in its handshake, and its peers store them with its position.
+  An empty node is on a bare mount point if its mount is above the stored one, or, in a container, if its root ends with the stored root. Peers do not accept such a boot, and the node exits.
+  The service manager restarts it, so it joins by itself once the volume is there. `--abandon-volume` lets it rebuild in that directory.
+- A mount does not always show it. So for a day after a node registers a new incarnation, new topics and balancing give it no sole replica, unless no other node can take one.
+
+| Rejected | Why |
+|---|---|
+| Store the mount in the catalog | After a reboot of all machines, which is when mounts fail, a member admits a new node before its catalog is loaded. Positions are replayed before the network starts |
+| Compare file system IDs | They also differ after a replacement |
+| Never give a rebuilt node a sole replica | It would stay empty in a cluster of such topics |
+| Read the directory below the mount | It needs `CAP_SYS_ADMIN` |
+
+**No fix is possible for the rest.** Take two histories on one file system. In the first, an operator deletes the data directories of two nodes in turn, creates empty ones, and waits each time until the cluster is healthy. Then the third node fails.
+In the second, the operator moves those directories aside instead, and later mounts them over the new ones. Up to that mount, the nodes see the same. The first history needs them to acknowledge appends, and the second needs them to refuse.
+
+**Cost.** Two fields of cluster version 6. A node that moves from a volume to a plain directory, empty, needs the new setting once. Partitions with one replica are uneven for a day after a rebuild.
+
+**Limits.** Only Linux shows mounts. A peer that has never met the node on its volume admits it, if it answers first. A decommission can still move a sole replica to a rebuilt node.
+
+**Tests.** `TestNodeOnABareMountPointStaysOut`, `TestEmptyNodeRejoinsOnANewVolumeOrIfItAbandonsItsVolume`, `TestRebuiltNodeGetsNoSoleReplicaForADay`.
+With processes and bind mounts, one node and then two nodes exited on their bare mount points, and every acknowledged append was readable afterwards.
