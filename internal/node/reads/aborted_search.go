@@ -88,7 +88,10 @@ func (a *abortedSearch) readNext(done func(aborted.Set, error)) {
 			addBatches(part.Chunks, part.NextOffset)
 			return
 		}
-		remote := &coldRead{service: s, group: g, requested: segment.Range(offsets), limitBytes: maxBytes, nextOffset: offsets.Start, readsGap: true}
+		remote := &coldRead{
+			service: s, group: g, requested: segment.Range(offsets), limitBytes: maxBytes, nextOffset: offsets.Start, readsGap: true,
+			deadline: s.Now() + chunkStartTimeout,
+		}
 		remote.onDone = func() { addBatches(remote.chunks, remote.nextOffset) }
 		remote.readChunk()
 	}

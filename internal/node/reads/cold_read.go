@@ -19,6 +19,12 @@ const (
 	fastChunkBytes = 1 << 20
 	// maxColdSlackBytes of unused capacity are left in a chunk. More remain if a large batch did not fit it.
 	maxColdSlackBytes = 128 << 10
+
+	// Under overload, the oldest read in a queue is always about to time out, so all I/O would be for reads without a client.
+	// A read therefore starts no I/O after chunkStartTimeout, which leaves the rest of diskWaitTimeout for the I/O itself.
+	chunkStartTimeout = diskWaitTimeout * 3 / 4
+	// maxContinuedReadAge is the age from which a read returns its batches, instead of queueing for another chunk.
+	maxContinuedReadAge = 2 * time.Second
 )
 
 // coldRead reads consecutive batches from segments, in paced chunks. A consumer sends its next fetch only
@@ -32,6 +38,9 @@ type coldRead struct {
 	expiry     time.Duration
 	coverage   *segment.Coverage // at the start
 	readsGap   bool              // see gap_read.go
+	startTime  time.Duration
+	deadline   time.Duration // for the start of a chunk's I/O
+	job        *chunkJob     // the latest, or nil
 
 	chunks     [][]byte
 	bytes      int
@@ -45,8 +54,8 @@ type coldRead struct {
 func (s *Service) startColdRead(g *group.Group, requested segment.Range, limitBytes int) *coldRead {
 	read := &coldRead{
 		service: s, group: g, requested: requested, limitBytes: limitBytes, coverage: g.GetCoverage(),
-		nextOffset: requested.Start,
-		readsGap:   requested.Start < requested.End && s.canReadGap(g, requested.Start),
+		nextOffset: requested.Start, startTime: s.Now(), deadline: s.Now() + chunkStartTimeout,
+		readsGap: requested.Start < requested.End && s.canReadGap(g, requested.Start),
 	}
 	read.readChunk()
 	return read
@@ -59,6 +68,12 @@ func (c *coldRead) predatesCompaction() bool {
 		(current.CompactedThrough != c.coverage.CompactedThrough || current.PurgedThrough != c.coverage.PurgedThrough)
 }
 
+func (c *coldRead) setDeadline(deadline time.Duration) {
+	if c.deadline = deadline; c.job != nil {
+		c.job.deadline.Store(int64(deadline))
+	}
+}
+
 func (c *coldRead) finish() {
 	c.isDone = true
 	if c.onDone != nil {
@@ -68,6 +83,11 @@ func (c *coldRead) finish() {
 
 func (c *coldRead) readChunk() {
 	g := c.group
+	if c.service.Now() >= c.deadline {
+		c.err = nodeerr.ErrUnavailable
+		c.finish()
+		return
+	}
 	if c.service.coldBytes >= c.service.Limits.ColdReadBytes {
 		c.service.coldQueue = append(c.service.coldQueue, c.readChunk)
 		return
@@ -88,7 +108,8 @@ func (c *coldRead) readChunk() {
 	c.service.coldBytes += chunkBytes
 	finishChunk := func(data [][]byte, nextOffset int64, err error) {
 		c.service.releaseColdBytes(chunkBytes)
-		if c.addChunk(data, nextOffset, err) && (c.bytes == 0 || c.limitBytes-c.bytes >= coldChunkBytes*min(ratio, 6)/2) {
+		if c.addChunk(data, nextOffset, err) && (c.bytes == 0 || c.limitBytes-c.bytes >= coldChunkBytes*min(ratio, 6)/2) &&
+			c.service.Now() < c.startTime+maxContinuedReadAge {
 			c.readChunk()
 		} else {
 			c.finish()
@@ -98,10 +119,15 @@ func (c *coldRead) readChunk() {
 	var payloads [][]byte
 	var payloadsEnd int64
 	job := &chunkJob{group: g, requested: requested, maxBytes: chunkBytes}
-	c.service.chunkJobs = append(c.service.chunkJobs, job)
+	c.job, c.service.chunkJobs = job, append(c.service.chunkJobs, job)
+	c.setDeadline(c.deadline)
 	c.service.Stores.RunStoreJob(g, iosched.ColdRead, chunkBytes/ratio,
 		func(store *segment.Store) (usage vfs.Usage, err error) {
-			job.startTime.Store(int64(c.service.Loop.Now()))
+			now := int64(c.service.Loop.Now())
+			if now >= job.deadline.Load() {
+				return usage, nodeerr.ErrUnavailable
+			}
+			job.startTime.Store(now)
 			if stored, usage, err = store.ReadStored(requested, chunkBytes); err == nil && stored.IsWithinLimit() {
 				payloads, payloadsEnd = stored.TakePayloads() // which saves the handoff to decodeChunk
 			}
@@ -184,8 +210,10 @@ func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limits coldL
 	size := min(read.limitBytes, limits.clientBytes, s.estimateRawBytes(g, read.requested))
 	r.openCount++
 	read.isClaimed = true
+	read.setDeadline(s.Now() + chunkStartTimeout)
 	wait := s.startDiskWait(g, r.request.Consistency, func() {
 		read.onDone, part.Err = nil, nodeerr.ErrUnavailable
+		read.setDeadline(0)
 		s.removeReadAhead(read)
 		r.finishPart()
 	})

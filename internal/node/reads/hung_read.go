@@ -16,6 +16,7 @@ type chunkJob struct {
 	requested segment.Range
 	maxBytes  int
 	startTime atomic.Int64 // set off the loop; 0 while the job is queued
+	deadline  atomic.Int64 // see coldRead.deadline
 	isSettled bool         // it has returned, or its files are suspended
 }
 

@@ -38,6 +38,7 @@ func (s *Service) hasReadAheadRoom(byteCount int) bool {
 
 func (s *Service) addReadAhead(read *coldRead) {
 	read.expiry = s.Now() + ReadAheadTimeout
+	read.setDeadline(read.expiry)
 	s.readAheads = append(s.readAheads, read)
 }
 
