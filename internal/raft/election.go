@@ -227,6 +227,9 @@ func (g *Group) handleDeferredPreVote(now time.Duration) {
 }
 
 func (g *Group) handlePreVote(from ids.Node, message *Message) {
+	if message.From == g.follower.leaderID && message.Term > g.term {
+		g.follower.hasResigned = true // its MessageResign was lost
+	}
 	if g.GetLeader() != ids.NoNode {
 		g.follower.deferredPreVote = &deferredPreVote{from, *message, g.host.Now()}
 		return

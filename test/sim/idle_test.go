@@ -99,6 +99,7 @@ func TestIdleFollowersNoticeALostResignation(t *testing.T) {
 		s.network.shouldDrop = func(path route, _ transport.Lane) bool { return path.from == s.leader.config.ID }
 		s.leader.process.loop.Post(func() {
 			s.leader.getReplica(dataGroup).StepDown(raft.Cause{Reason: raft.ReasonLeaderLost})
+			s.leader.getReplica(dataGroup).PostponeElection(time.Minute) // its pre-vote would tell them too
 		})
 		s.scheduler.RunFor(10 * time.Millisecond)
 		s.network.shouldDrop = nil
