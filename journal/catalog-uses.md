@@ -8,7 +8,7 @@ copy for as long as the link was down. Three things changed.
   the replicas that it deleted by it. Writing the records into the replica would have needed a second source of commits beside Raft.
 - **`IsCatalogCurrent` turns false again** when a peer has held a newer catalog for 2 s. It is never proof.
 - **`GetConfirmedCatalog` is proof.** It reaches the leader through a peer if necessary. `ConfirmTopics` proves one topic's ID and
-  group count without the metadata group.
+  group count without the metadata group. Its result is now [a type of its own](bugs/bug-definite-answers-from-an-old-catalog.md), because call sites kept skipping it.
 
 A copy can therefore be an hour old only on a node that reaches no informed peer of this release. The table covers the uses of
 `GetCatalog`, by package.

@@ -29,6 +29,7 @@ A test with eight client libraries on real processes, with 30 old and 100 new re
 
 kafka-python also keeps its positions if the commit before its own rejoin is refused: with a new partition count and a heartbeat every 14 s, it read 70. `REBALANCE_IN_PROGRESS` there would keep the member,
 but one that commits more often than it sends heartbeats would then rejoin for ever. It repeats a commit with a retriable error until a heartbeat fails, which has the same result, and a final error would end other clients.
+`ILLEGAL_GENERATION` for that library alone, at most three times, [fixed it later](bugs/bug-kafka-python-keeps-position-in-rejoin.md).
 
 ## Leader epochs
 

@@ -46,6 +46,7 @@ const (
 	omitsUnconfirmedTopic
 	mayOmitUnconfirmedTopic
 	copiesTopicSettings
+	keepsPositionsInRejoin
 
 	// The traits that concern a failed node.
 	detachesPartitionsOfUnlistedNode
@@ -92,6 +93,7 @@ var clientTable = []clientRow{
 	newClientRow(`^$`, `^kgo$`, clientProfile{traits: repeatsTimestamps | leavesFailedPreferredReplica}),
 	// KafkaJS, which declares no name, is the only known library that does not leave a failed preferred replica.
 	newClientRow(`^\S`, ``, clientProfile{traits: leavesFailedPreferredReplica}),
+	newClientRow(`^kafka-python `, ``, clientProfile{traits: keepsPositionsInRejoin}),
 	// aiokafka sends ApiVersions without a name. The default ID of its consumer ends with a version.
 	newClientRow(`^ `, ``, clientProfile{traits: mayOmitUnconfirmedTopic}),
 	newClientRow(``, `^aiokafka-\d`, clientProfile{traits: omitsUnconfirmedTopic | leavesFailedPreferredReplica}),

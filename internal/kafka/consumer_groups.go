@@ -34,7 +34,10 @@ func (c *call) checkConsumerGroup(right auth.Right, groupID string) int16 {
 }
 
 func (c *call) getGroupClient() coordinator.Client {
-	return coordinator.Client{ID: c.clientID, Host: "/" + c.clientAddress.Addr().String()}
+	return coordinator.Client{
+		ID: c.clientID, Host: "/" + c.clientAddress.Addr().String(),
+		ConnectionTime: c.versions.openTime, KeepsPositionsInRejoin: c.hasTrait(keepsPositionsInRejoin),
+	}
 }
 
 // getGroupDenialCode returns the code of a denial in a request to the coordinator, or 0 for nil.
@@ -89,7 +92,7 @@ func (c *call) handleOffsetCommit(request *kmsg.OffsetCommitRequest) *kmsg.Offse
 			request.Topics[index].Topic = resolver.resolveID(request.Topics[index].TopicID)
 		}
 	}
-	return c.server.coordinator.CommitOffsets(c.ctx, request, resolver.wrapTopicCheck(c.getTopicCheck(auth.Consume, request.Group)))
+	return c.server.coordinator.CommitOffsets(c.ctx, request, c.getGroupClient(), resolver.wrapTopicCheck(c.getTopicCheck(auth.Consume, request.Group)))
 }
 
 func (c *call) handleTxnOffsetCommit(request *kmsg.TxnOffsetCommitRequest) *kmsg.TxnOffsetCommitResponse {

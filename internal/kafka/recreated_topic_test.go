@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/node"
 )
 
@@ -166,4 +168,41 @@ func TestMemberIsRemovedWhenARestoreOrAnUndeletionReusesItsTopicName(t *testing.
 			requireCode(t, nil, c.commit(1))
 		})
 	}
+}
+
+// kafka-python keeps its positions if the commit before its rejoin is refused, and its member ID after ILLEGAL_GENERATION.
+func TestKafkaPythonIsRemovedByAHeartbeatAfterItsRefusedCommit(t *testing.T) {
+	for _, sendsHeartbeats := range []bool{true, false} {
+		h := startHarness(t)
+		c := h.newConsumer()
+		c.client = h.connectLibrary("kafka-python")
+		c.joinWithTestTopic()
+		h.execute(testTopicDeletion)
+		h.createTopic(testTopic, 1, nil)
+		for range 3 {
+			requireCode(t, kerr.IllegalGeneration, c.commit(7))
+			requireCode(t, nil, c.join().ErrorCode)
+			c.assignTopics(testTopic)
+		}
+		if sendsHeartbeats {
+			requireCode(t, kerr.UnknownMemberID, c.sendHeartbeat())
+		}
+		requireCode(t, kerr.UnknownMemberID, c.commit(7))
+		c.requireOffset(-1)
+	}
+}
+
+// A consumer with assign() asks for its offset only once, and then waits for the topic.
+func TestConsumerThatStartsWhileItsTopicIsDeletedResumesAfterTheUndeletion(t *testing.T) {
+	h := startHarness(t)
+	c := h.newConsumer()
+	requireCode(t, nil, c.commit(40))
+	h.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: testTopic, IsUndoable: true}})
+	var err error
+	if fetched := c.fetchOffset(); fetched.ErrorCode == 0 && fetched.Offset != 40 {
+		err = fmt.Errorf("the consumer got offset %d, and will reset", fetched.Offset)
+	}
+	h.execute(controller.Command{UndeleteTopic: &controller.DeletedTopic{Name: testTopic}})
+	c.requireOffset(40)
+	expectedtest.RequireFailure(t, err, "will reset")
 }

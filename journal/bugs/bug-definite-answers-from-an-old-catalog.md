@@ -8,7 +8,7 @@
 - Just after `topic undelete`, OffsetFetch answered "no offset". A default consumer skipped its backlog, and committed past it.
 - During an unfinished growth, `get` on a cut-off node read only the old partitions, and returned a replaced value.
 
-A test of each request against each kind of change then showed more: unknown topics and partitions in eight other requests, "no reassignment is in progress", and "the preferred leader leads".
+A test of each request against each kind of change then showed more: unknown topics and partitions in seven other requests, "no reassignment is in progress", and "the preferred leader leads".
 
 **Cause.** Each handler decided by itself whether its catalog was good enough. Most asked `IsCurrent`, which only says that the node knows of no lag. Three releases had fixed single call sites.
 OffsetFetch did confirm its topics, but had dropped the offsets of hidden topics before that. The undeletion waited for all nodes, but clients see the topic before the command returns.

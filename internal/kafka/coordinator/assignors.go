@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"encoding/binary"
+	"math/big"
 	"slices"
 )
 
@@ -82,6 +83,8 @@ type balancedMember struct {
 	partitions []balancedPartition
 	class      *subscriptionClass
 	heapIndex  int
+	// disjointClasses has a bit for each class that subscribes to none of partitions, as far as that is known.
+	disjointClasses big.Int
 }
 
 // subscriptionClass is a heap of the members with one subscription. The one with the fewest partitions is first.
@@ -112,14 +115,27 @@ func (c *subscriptionClass) Pop() any {
 	return last
 }
 
-func (c *subscriptionClass) hasTopic(topicIndex int) bool {
-	_, isFound := slices.BinarySearch(c.topicIndexes, topicIndex)
-	return isFound
+// findLastPartition returns the index of the last of partitions to which the class subscribes, or -1. The last ones are the
+// newest, whose move costs no consumer its state.
+func (c *subscriptionClass) findLastPartition(partitions []balancedPartition) int {
+	checkedTopic := -1
+	for index, partition := range slices.Backward(partitions) {
+		if partition.topicIndex != checkedTopic {
+			checkedTopic = partition.topicIndex
+			if _, isFound := slices.BinarySearch(c.topicIndexes, checkedTopic); isFound {
+				return index
+			}
+		}
+	}
+	return -1
 }
 
 func (c *subscriptionClass) getMinimumLoad() int { return len(c.members[0].partitions) }
 
 func (m *balancedMember) setPartitions(partitions []balancedPartition) {
+	if len(partitions) > len(m.partitions) {
+		m.disjointClasses.SetUint64(0)
+	}
 	m.partitions = partitions
 	heap.Fix(m.class, m.heapIndex)
 }
@@ -199,16 +215,14 @@ func (b *balancer) moveExcessPartitions() (hasMoved bool) {
 func (b *balancer) moveOnePartition(donor *balancedMember) bool {
 	var recipient *balancedMember
 	movedIndex, loadLimit := 0, len(donor.partitions)-1
-	for _, class := range b.classes {
-		if class.getMinimumLoad() >= loadLimit {
+	for classIndex, class := range b.classes {
+		if class.getMinimumLoad() >= loadLimit || donor.disjointClasses.Bit(classIndex) != 0 {
 			continue
 		}
-		// The last partitions are the newest, whose move costs no consumer its state.
-		for index, partition := range slices.Backward(donor.partitions) {
-			if class.hasTopic(partition.topicIndex) {
-				recipient, movedIndex, loadLimit = class.members[0], index, class.getMinimumLoad()
-				break
-			}
+		if index := class.findLastPartition(donor.partitions); index >= 0 {
+			recipient, movedIndex, loadLimit = class.members[0], index, class.getMinimumLoad()
+		} else {
+			donor.disjointClasses.SetBit(&donor.disjointClasses, classIndex, 1)
 		}
 	}
 	if recipient == nil {

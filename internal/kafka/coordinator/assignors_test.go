@@ -138,3 +138,21 @@ func benchmarkAssignors(b *testing.B, label string, topics []assignedTopic, init
 		})
 	}
 }
+
+// A search of all of a member's partitions for each move and each unrelated subscription would not end within the timeout of go test.
+func TestUniformAssignorSearchesOnceForEachUnrelatedSubscription(t *testing.T) {
+	t.Parallel()
+	const sharedTopicCount, unrelatedCount = 12_000, 4000
+	topics, indexes := buildTopics(sharedTopicCount+unrelatedCount, func() int { return 1 })
+	var subscribers []subscriber
+	for index := range unrelatedCount {
+		subscribers = append(subscribers, subscriber{topicIndexes: []int{sharedTopicCount + index}})
+	}
+	first := subscriber{topicIndexes: indexes[:sharedTopicCount], previous: assignment{}}
+	for _, topic := range topics[:sharedTopicCount] {
+		first.previous[topic.id] = []int32{0}
+	}
+	targets := assignUniformly(topics, append(subscribers, first, subscriber{topicIndexes: first.topicIndexes}))
+	require.Equal(t, sharedTopicCount/2, countPartitions(targets[unrelatedCount]))
+	require.Equal(t, sharedTopicCount/2, countPartitions(targets[unrelatedCount+1]))
+}

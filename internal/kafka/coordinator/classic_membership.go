@@ -27,6 +27,7 @@ type classicMembership struct {
 	phaseDeadline, joinDelay time.Time
 	isStoringAssignment      bool
 	livenessCheckStart       time.Time // see checkForCrashedMembers
+	checkedOutage            *outage   // see mayBeAffectedBy
 
 	// storedState is the committed record of its state if that has static members, and otherwise nil.
 	storedState *kmsg.GroupMetadataValue
@@ -58,6 +59,7 @@ type member struct {
 	hasAssigned         bool                // its current process has sent this coordinator an assignment
 	checkedPartitions   partitionSetVersion // see checkAddedPartitions
 	checkedGroupEnd     ids.Group           // the catalog's NextGroup when it last held no partition of a deleted topic's successor
+	refusedCommitCount  int                 // see deferRemovalToHeartbeat
 
 	// These are set while a request waits. Each has room for its one answer.
 	joinResponses chan *kmsg.JoinGroupResponse

@@ -128,6 +128,11 @@ func (c *consumerMembership) handleHeartbeat(
 	if code != 0 {
 		return RefuseConsumerHeartbeat(code, "")
 	}
+	// The member has given up on a heartbeat of an earlier connection, and may own more partitions than that one reports.
+	if request.MemberID == m.id && client.ConnectionTime < m.connectionTime {
+		return RefuseConsumerHeartbeat(kerr.NotCoordinator.Code, "the member has used a newer connection")
+	}
+	m.connectionTime = client.ConnectionTime
 	if request.MemberEpoch < joinEpoch {
 		c.handleLeave(m, request.MemberEpoch)
 		return &kmsg.ConsumerGroupHeartbeatResponse{MemberID: &request.MemberID, MemberEpoch: request.MemberEpoch}
@@ -141,7 +146,13 @@ func (c *consumerMembership) handleHeartbeat(
 	}
 	m.renewSession(time.Now())
 	c.updateTargets()
-	c.reconcileMember(m, request.MemberEpoch, owned, request.MemberEpoch == joinEpoch)
+	hasAllFields := request.RebalanceTimeoutMillis >= 0 && owned != nil // a client sends them after an error or a timeout
+	if hasAllFields && request.MemberEpoch != joinEpoch && m.shouldRepeatGrant(owned) {
+		m.repeatedGrantCount++
+	} else {
+		m.repeatedGrantCount = 0
+		c.reconcileMember(m, request.MemberEpoch, owned, request.MemberEpoch == joinEpoch)
+	}
 
 	response := &kmsg.ConsumerGroupHeartbeatResponse{
 		MemberID: &memberID, MemberEpoch: m.Epoch,
@@ -150,8 +161,7 @@ func (c *consumerMembership) handleHeartbeat(
 	if c.Epoch > c.AssignmentEpoch || !c.isReconciled(m) {
 		response.HeartbeatIntervalMillis = int32(reconcilingHeartbeatInterval.Milliseconds())
 	}
-	// A client sends every field after an error or a timeout.
-	if hasAllFields := request.RebalanceTimeoutMillis >= 0 && owned != nil; hasAllFields || !m.isAssignmentSent || m.Epoch != request.MemberEpoch {
+	if hasAllFields || !m.isAssignmentSent || m.Epoch != request.MemberEpoch {
 		m.isAssignmentSent, response.Assignment = true, &kmsg.ConsumerGroupHeartbeatResponseAssignment{}
 		for _, id := range m.Assigned.listTopics() {
 			response.Assignment.Topics = append(response.Assignment.Topics,

@@ -54,6 +54,8 @@ type consumerMember struct {
 	// revocationDeadline, unless zero, is when the member must have released Revoking, or a classic member have joined.
 	revocationDeadline time.Time
 	isAssignmentSent   bool
+	repeatedGrantCount int                              // see shouldRepeatGrant
+	connectionTime     time.Duration                    // Client.ConnectionTime of its latest heartbeat
 	resolvedCatalog    weak.Pointer[controller.Catalog] // the one from which RegexTopics was computed
 	chargedBytes       int
 }

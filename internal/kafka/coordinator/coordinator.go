@@ -14,6 +14,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -87,6 +88,7 @@ type Coordinator struct {
 	logger *slog.Logger
 	// creation admits one attempt at a time to create the offsets topic.
 	creation chan struct{}
+	outage   atomic.Pointer[outage]
 
 	mutex        sync.Mutex
 	partitions   map[ids.Group]*offsetsPartition
@@ -96,10 +98,12 @@ type Coordinator struct {
 
 // New returns a coordinator, whose Run the caller must start.
 func New(n Node, logger *slog.Logger) *Coordinator {
-	return &Coordinator{
+	c := &Coordinator{
 		node: n, logger: logger, creation: make(chan struct{}, 1),
 		partitions: map[ids.Group]*offsetsPartition{}, closedWrites: map[ids.Group]termWrites{},
 	}
+	c.outage.Store(&outage{})
+	return c
 }
 
 // Run follows leadership and expires sessions and offsets until ctx ends.
@@ -109,6 +113,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
+			c.observeOutage()
 			for _, p := range c.listLedPartitions() {
 				p.expireGroups(time.Now())
 			}

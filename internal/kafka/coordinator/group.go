@@ -28,9 +28,13 @@ const (
 	offsetOverheadBytes = 128
 )
 
-// Client identifies the sender of a JoinGroup request in descriptions.
+// Client is the sender of a request.
 type Client struct {
 	ID, Host string
+	// ConnectionTime is when this node accepted the request's connection.
+	ConnectionTime time.Duration
+	// KeepsPositionsInRejoin means that a refused commit just before a JoinGroup does not make it discard its positions.
+	KeepsPositionsInRejoin bool
 }
 
 // group is a consumer group. Its offsets partition's mutex guards it.

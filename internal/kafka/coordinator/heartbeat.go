@@ -22,20 +22,28 @@ type partitionSetVersion struct {
 // Heartbeat renews a member's session, and returns an error code or 0.
 func (c *Coordinator) Heartbeat(ctx context.Context, request *kmsg.HeartbeatRequest) int16 {
 	p, code := c.lockPartition(ctx, request.Group)
-	if code != 0 {
+	if code == kerr.CoordinatorLoadInProgress.Code {
+		return 0 // as in Kafka: the load renews every session, and that code ends an aiokafka consumer
+	} else if code != 0 {
 		return code
 	}
-	code = p.renewMemberSession(ctx, request)
+	code = p.renewMemberSession(ctx, request, c.outage.Load())
 	p.mutex.Unlock()
 	return p.confirmRefusal(ctx, code)
 }
 
 // renewMemberSession requires the mutex, and may release it meanwhile.
-func (p *offsetsPartition) renewMemberSession(ctx context.Context, request *kmsg.HeartbeatRequest) (code int16) {
+func (p *offsetsPartition) renewMemberSession(ctx context.Context, request *kmsg.HeartbeatRequest, lastOutage *outage) (code int16) {
 	g := p.groups[request.Group]
 	g.removeMemberOfDeletedTopic(request.MemberID)
-	if m, code := g.findCurrentMember(request.MemberID, request.InstanceID, request.Generation); code == 0 && g.isPassiveLeader(m) {
-		if g.checkAddedPartitions(ctx, m); p.ctx.Err() != nil {
+	if m, code := g.findCurrentMember(request.MemberID, request.InstanceID, request.Generation); code == 0 && m.id == g.leaderID {
+		if g.isPassiveLeader(m) {
+			g.checkAddedPartitions(ctx, m)
+		}
+		if g.mayBeAffectedBy(lastOutage) && g.rebalanceIf(ctx, func() bool { return g.mayBeAffectedBy(lastOutage) && g.hasOmittedTopic() }) {
+			g.checkedOutage = lastOutage
+		}
+		if p.ctx.Err() != nil {
 			return kerr.NotCoordinator.Code
 		}
 	}
@@ -58,19 +66,24 @@ func (g *group) isPassiveLeader(m *member) bool {
 func (g *group) checkAddedPartitions(ctx context.Context, leader *member) {
 	catalog := g.partition.node.GetCatalog()
 	current := partitionSetVersion{catalog.NextGroup, len(catalog.Groups)}
-	if leader.checkedPartitions == current {
-		return
+	if leader.checkedPartitions != current && g.rebalanceIf(ctx, func() bool { return g.isPassiveLeader(leader) && g.hasUnassignedLastPartition() }) {
+		leader.checkedPartitions = current
 	}
+}
+
+// rebalanceIf evaluates isNeeded with the subscriptions in memory, and reports whether it could. Otherwise the next
+// heartbeat retries. It may release the mutex meanwhile.
+func (g *group) rebalanceIf(ctx context.Context, isNeeded func() bool) (isEvaluated bool) {
 	ctx, cancel := context.WithTimeout(ctx, partitionCheckTimeout)
 	defer cancel()
 	evict, code := g.loadSubscriptions(ctx)
 	if code != 0 {
-		return // the next heartbeat retries
+		return false
 	}
-	needsRebalance := g.isPassiveLeader(leader) && g.hasUnassignedLastPartition()
+	needsRebalance := isNeeded()
 	evict()
-	leader.checkedPartitions = current
 	if needsRebalance {
 		g.rebalance(time.Now())
 	}
+	return true
 }

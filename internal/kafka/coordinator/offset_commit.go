@@ -25,13 +25,13 @@ type requestedCommit struct {
 
 // CommitOffsets stores the acceptable offsets of a request atomically, and answers once they are committed.
 // A close of the client's connection does not cancel it, because a consumer may exit after an asynchronous commit.
-func (c *Coordinator) CommitOffsets(ctx context.Context, request *kmsg.OffsetCommitRequest, checkTopic TopicCheck) *kmsg.OffsetCommitResponse {
-	return c.commitOffsets(ctx, request, nil, checkTopic)
+func (c *Coordinator) CommitOffsets(ctx context.Context, request *kmsg.OffsetCommitRequest, client Client, checkTopic TopicCheck) *kmsg.OffsetCommitResponse {
+	return c.commitOffsets(ctx, request, nil, client, checkTopic)
 }
 
 // commitOffsets takes the producer from transaction, which is nil for a plain commit.
 func (c *Coordinator) commitOffsets(
-	ctx context.Context, request *kmsg.OffsetCommitRequest, transaction *kmsg.TxnOffsetCommitRequest, checkTopic TopicCheck,
+	ctx context.Context, request *kmsg.OffsetCommitRequest, transaction *kmsg.TxnOffsetCommitRequest, client Client, checkTopic TopicCheck,
 ) *kmsg.OffsetCommitResponse {
 	response := &kmsg.OffsetCommitResponse{Topics: make([]kmsg.OffsetCommitResponseTopic, len(request.Topics))}
 	var commits []requestedCommit
@@ -59,7 +59,7 @@ func (c *Coordinator) commitOffsets(
 		}
 	}
 	if len(commits) > 0 {
-		code := c.commit(ctx, request, transaction, commits)
+		code := c.commit(ctx, request, transaction, client, commits)
 		for _, requested := range commits {
 			*requested.code = cmp.Or(*requested.code, code)
 		}
@@ -100,7 +100,7 @@ func (p *offsetsPartition) resolveCommits(request *kmsg.OffsetCommitRequest, com
 	return offsets
 }
 
-func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequest, transaction *kmsg.TxnOffsetCommitRequest, commits []requestedCommit) int16 {
+func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequest, transaction *kmsg.TxnOffsetCommitRequest, client Client, commits []requestedCommit) int16 {
 	requestedKeys := make([]topicPartition, len(commits))
 	for index, requested := range commits {
 		requestedKeys[index] = requested.key
@@ -135,6 +135,8 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	}
 	if transaction != nil {
 		code = g.checkTransactionalCommitter(request)
+	} else if client.KeepsPositionsInRejoin && g.deferRemovalToHeartbeat(request.MemberID) {
+		code = kerr.IllegalGeneration.Code
 	} else {
 		code = g.checkCommitter(request)
 	}

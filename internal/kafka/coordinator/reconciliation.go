@@ -106,6 +106,16 @@ func (c *consumerMembership) releaseRevoking(m *consumerMember) {
 	c.markDirty(m.id)
 }
 
+// maxRepeatedGrantCount ends the repetitions for a client that reports in every heartbeat, but cannot take the partitions.
+const maxRepeatedGrantCount = 8
+
+// shouldRepeatGrant reports whether m, which reports owned after an error, may have missed the grant of all the partitions
+// that it must now give up. Their revocation would then not change its assignment, so it would never report their release.
+func (m *consumerMember) shouldRepeatGrant(owned assignment) bool {
+	revoked := m.Assigned.getDifference(m.Target)
+	return len(m.Revoking) == 0 && len(revoked) > 0 && !revoked.hasOverlap(owned) && m.repeatedGrantCount < maxRepeatedGrantCount
+}
+
 // reconcileMember moves m toward its target. The member keeps its epoch until it has released the partitions that it must
 // give up, and only then gains any. owned is what it reports, or nil. Unless it is joining, it may still be taking over
 // partitions of an earlier response, so only a report that follows the revocation releases them.

@@ -24,6 +24,21 @@ func (g *group) removeMemberOfDeletedTopic(memberID string) {
 	}
 }
 
+// maxRefusedCommitCount bounds the rejoins of a member that commits more often than it sends heartbeats.
+const maxRefusedCommitCount = 3
+
+// deferRemovalToHeartbeat reports whether a commit of kafka-python is to be refused without the removal of its member. After
+// the removal it could return as a new member with its old positions. After ILLEGAL_GENERATION it keeps its member ID, so
+// that its next heartbeat can remove it.
+func (g *group) deferRemovalToHeartbeat(memberID string) bool {
+	m := g.members[memberID]
+	if m == nil || m.refusedCommitCount >= maxRefusedCommitCount || g.checkHeldTopics(m) {
+		return false
+	}
+	m.refusedCommitCount++
+	return true
+}
+
 // checkHeldTopics advances m.checkedGroupEnd and returns true, unless the name of one of m's topics has been reused since.
 // It must also precede each new assignment, which may name a successor.
 func (g *group) checkHeldTopics(m *member) bool {

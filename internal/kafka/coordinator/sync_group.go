@@ -12,6 +12,14 @@ import (
 // SyncGroup blocks until the generation's assignment is committed, and returns the member's part.
 // releaseRequest is as in JoinGroup.
 func (c *Coordinator) SyncGroup(ctx context.Context, request *kmsg.SyncGroupRequest, releaseRequest func()) *kmsg.SyncGroupResponse {
+	response := c.syncMember(ctx, request, releaseRequest)
+	if response.ErrorCode == kerr.CoordinatorLoadInProgress.Code { // it ends a Java or aiokafka consumer
+		return &kmsg.SyncGroupResponse{ErrorCode: kerr.RebalanceInProgress.Code} // the member joins again
+	}
+	return response
+}
+
+func (c *Coordinator) syncMember(ctx context.Context, request *kmsg.SyncGroupRequest, releaseRequest func()) *kmsg.SyncGroupResponse {
 	p, code := c.lockPartition(ctx, request.Group)
 	if code != 0 {
 		return &kmsg.SyncGroupResponse{ErrorCode: code}
@@ -45,9 +53,6 @@ func (g *group) loadAssignments(ctx context.Context) int16 {
 		return 0
 	}
 	_, code := g.loadSubscriptions(ctx)
-	if code == kerr.CoordinatorLoadInProgress.Code {
-		return kerr.RebalanceInProgress.Code // the member joins again; the other code in a SyncGroup response ends a Java consumer
-	}
 	return code
 }
 

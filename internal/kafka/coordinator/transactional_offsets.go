@@ -31,7 +31,7 @@ func (c *Coordinator) CommitTransactionalOffsets(ctx context.Context, request *k
 		plain.Topics = append(plain.Topics, converted)
 	}
 	response := &kmsg.TxnOffsetCommitResponse{}
-	for _, topic := range c.commitOffsets(ctx, plain, request, checkTopic).Topics {
+	for _, topic := range c.commitOffsets(ctx, plain, request, Client{}, checkTopic).Topics {
 		converted := kmsg.TxnOffsetCommitResponseTopic{Topic: topic.Topic, TopicID: topic.TopicID}
 		for _, partition := range topic.Partitions {
 			converted.Partitions = append(converted.Partitions, kmsg.TxnOffsetCommitResponseTopicPartition(partition))

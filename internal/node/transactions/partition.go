@@ -186,6 +186,9 @@ func (p *partition) sweep() {
 	p.writer.answerWaiters(nodeerr.ErrCoordinatorUnavailable, func(w *waiter) bool { return w.deadline != 0 && now >= w.deadline })
 	for _, e := range p.active {
 		failRequests(&e.blocked, ErrMarkersPending, isExpired)
+		if !e.hasPendingMarkers() && !p.isHoldingCommits() {
+			p.retryBlockedRequests(e) // see abortIfTopicWasReplaced
+		}
 		// The cluster's time may have become known after the load. A held commit must not time out.
 		if e.isOngoing() && !p.isHoldingCommits() && (now >= e.deadline || e.isInherited(p) && p.getAge(e.ongoing.startTime) >= e.timeout) {
 			p.abortEntry(e)

@@ -247,6 +247,11 @@ func (s *Service) EndTransaction(end EndRequest, done func(Producer, error)) {
 			if end.IsCommit && end.Producer == e.producer && e.isOngoing() && p.isHoldingCommits() {
 				return false, ErrMarkersPending // The client retries it, also after a hold that outlasts the request.
 			}
+			if end.IsCommit && end.Producer == e.producer && e.isOngoing() {
+				if err := p.abortIfTopicWasReplaced(e); err != nil {
+					return false, err
+				}
+			}
 			isChanged, err := e.endTransaction(p, end.Producer, end.IsCommit, end.BumpsEpoch)
 			next = e.producer
 			return isChanged, e.explainFence(end.Producer, err)

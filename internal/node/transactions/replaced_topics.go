@@ -1,0 +1,53 @@
+package transactions
+
+import (
+	"slices"
+
+	"pacelog/internal/controller"
+	"pacelog/internal/ids"
+)
+
+// A producer identifies a partition by its topic's name. If that topic is deleted and then created or restored during a
+// transaction, the successor has only the transaction's later records, so the transaction must not commit.
+
+// abortIfTopicWasReplaced precedes the commit of e's ongoing transaction. It returns ErrMarkersPending, which blocks
+// the request, while the catalog lacks one of several groups.
+// A catalog that has a successor also has the deletion before it, so it needs no confirmation.
+func (p *partition) abortIfTopicWasReplaced(e *entry) error {
+	catalog := p.service.Metadata.GetCatalog()
+	if len(e.ongoing.groups) > 1 && slices.ContainsFunc(e.ongoing.groups, func(id ids.Group) bool { return id >= catalog.NextGroup }) {
+		return ErrMarkersPending
+	}
+	if e.hasPendingMarkers() || !hasReplacedTopic(catalog, &e.ongoing) {
+		return nil
+	}
+	p.service.Logger.Warn("aborting a transaction that has written to a deleted topic and to its successor", "transactional_id", e.id)
+	e.abortForTimeout(p)
+	p.saveChange(e)
+	return nil
+}
+
+// hasReplacedTopic reports whether t has a group of a deleted topic, and one of another topic that may have taken its name.
+func hasReplacedTopic(catalog *controller.Catalog, t *transaction) bool {
+	hasPurgedGroup, hasHiddenGroup := false, false
+	for _, id := range t.groups {
+		hasPurgedGroup, hasHiddenGroup = hasPurgedGroup || catalog.IsDeleted(id), hasHiddenGroup || catalog.IsHiddenGroup(id)
+	}
+	if !hasPurgedGroup && !hasHiddenGroup {
+		return false
+	}
+	topicByName := map[string]*controller.Topic{}
+	for _, id := range t.groups {
+		if catalog.Groups[id] == nil {
+			continue
+		}
+		topic := catalog.Topics[catalog.Groups[id].Topic]
+		name := topic.GetPublicName()
+		// The catalog has forgotten the name of a purged topic, but not when a name became free.
+		if other := topicByName[name]; other != nil && other != topic || hasPurgedGroup && catalog.GetNameReleaseTime(name) >= t.startTime {
+			return true
+		}
+		topicByName[name] = topic
+	}
+	return false
+}
