@@ -204,3 +204,14 @@ func TestRestoreWaitsForAFullLeavingVoterOnlyIfItHasAReplacement(t *testing.T) {
 	f.otherNodes = []api.Node{leaving, {Node: replacement, IsAlive: true}}
 	require.NoError(t, r.checkFreeSpace(t.Context(), "t:0", voters))
 }
+
+func TestRestoreWaitsForAGroupThatAnOutdatedCatalogLacks(t *testing.T) {
+	f := startFakeNode(t)
+	r := &restoration{
+		Backup: &Backup{manifest: &manifest{Groups: map[ids.Group]*groupCopy{2: {}}}}, cluster: f.cluster, progress: discardedProgress{},
+		awaitedGroups: []controller.Group{{ID: 2, Topic: "t"}},
+	}
+	isDone, err := r.pollReplicas(t.Context(), map[*groupCopy]bool{})
+	require.False(t, isDone)
+	require.True(t, f.cluster.IsTransient(err))
+}

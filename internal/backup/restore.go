@@ -51,6 +51,7 @@ type restoration struct {
 	// needsCompaction selects the groups whose retention by size must not start before they are as compacted as their source.
 	needsCompaction map[ids.Group]bool
 	isLeaving       map[ids.Node]bool
+	awaitedGroups   []controller.Group // must all be replicated
 	// sourceGroups maps each restored group's ID to that in the backup. It is nil if the groups keep their IDs.
 	sourceGroups map[ids.Group]ids.Group
 }
@@ -111,6 +112,7 @@ func (r *restoration) restoreGroups(ctx context.Context, groups []controller.Gro
 		return err
 	}
 	r.progress.StartPhase("replicating", totalBytes)
+	r.awaitedGroups = groups
 	return r.waitForReplicas(ctx)
 }
 
@@ -344,6 +346,9 @@ func (r *restoration) pollReplicas(ctx context.Context, isReplicated map[*groupC
 		case group.Health != api.GroupHealthy && group.Health != api.GroupMoving && !isDone: // one such group per poll is inspected
 		default:
 			isComplete, err := r.areVotersComplete(ctx, group.ID)
+			if isNotFound(err) {
+				return false, newUnlistedError(group.Name)
+			}
 			if err != nil {
 				return false, err
 			}
@@ -354,7 +359,15 @@ func (r *restoration) pollReplicas(ctx context.Context, isReplicated map[*groupC
 			}
 		}
 	}
+	// The list is from one node's catalog, which may be outdated.
+	if index := slices.IndexFunc(r.awaitedGroups, func(group controller.Group) bool { return !isReplicated[r.getCopy(group.ID)] }); isDone && index >= 0 {
+		return false, newUnlistedError(r.awaitedGroups[index].GetName())
+	}
 	return isDone, nil
+}
+
+func newUnlistedError(groupName string) error {
+	return newTransientError("the server does not list group %s; unless its topic was deleted, repeat the command with a server that reaches its peers", groupName)
 }
 
 // areVotersComplete asks the replicas themselves, because the announced in-step set always includes the leader, and a

@@ -32,7 +32,7 @@ const originHeader = "pacelog-origin"
 
 type displacedAppendResult struct {
 	AppendedCount int `json:"appended_count"`
-	// SkippedCount records were at their offsets in the log, or an earlier run had appended them.
+	// SkippedCount records were at their offsets in the log, or their producer or an earlier run had appended them again.
 	SkippedCount int `json:"skipped_count"`
 	// TransactionalCount records were omitted, because their transactions may be aborted or incomplete.
 	TransactionalCount int `json:"transactional_count,omitempty"`
@@ -47,6 +47,8 @@ type displacedAppender struct {
 	latestOffsets map[string]int64
 	// mayHaveRemovedRecords means that a record which retention or compaction has removed would count as missing.
 	mayHaveRemovedRecords bool
+
+	resends *resends
 
 	page      *api.RecordPage // the latest, from pageStart
 	pageStart int64
@@ -68,7 +70,8 @@ func newAppendDisplacedCommand() *cobra.Command {
 They get new offsets, and the header pacelog-origin with their group's ID, original term, offset and timestamp.
 A record that the log holds at its original offset is skipped, and so is one that this command has
 appended before, so it can be repeated, interrupted, and run for each node's directory as the same user.
-Some records may never have been acknowledged, and their producers may have sent them again; see 'group print-displaced'.
+Some records may never have been acknowledged. Those that an idempotent Kafka producer has sent again are skipped,
+but the retries of other producers cannot be recognized; see 'group print-displaced'.
 The records of Kafka transactions are omitted and counted, because they may be aborted or incomplete.
 GROUP is TOPIC:NUMBER. ` + displacedDirectoryHelp,
 		Example: "  pacelog group append-displaced telemetry:17 /var/lib/pacelog/displaced/19-0-export",
@@ -87,6 +90,9 @@ GROUP is TOPIC:NUMBER. ` + displacedDirectoryHelp,
 		}
 		if err := appender.loadTopicSettings(displaced.Group, replacesValues); err != nil {
 			return err
+		}
+		if err := appender.loadResends(displaced.VisitBatches); err != nil {
+			s.command.PrintErrf("warning: records may be duplicated, because the command could not %v\n", err)
 		}
 		result := &appender.result
 		if err := displaced.VisitBatches(appender.appendBatch); err != nil {
@@ -154,6 +160,15 @@ func (a *displacedAppender) appendBatch(data batch.Batch) error {
 	}); err != nil {
 		return fmt.Errorf("decode the batch at offset %d: %w", data.GetBaseOffset(), err)
 	}
+	if resend, isFound := a.resends.findResend(data); isFound {
+		a.result.SkippedCount += len(records)
+		for _, record := range records {
+			if resend.isInLog {
+				a.noteOffset(record.Key, resend.offset+record.Offset-data.GetBaseOffset())
+			}
+		}
+		return nil
+	}
 	isInLog, err := a.isInLog(records)
 	if err != nil || isInLog {
 		a.result.SkippedCount += len(records)
@@ -172,10 +187,11 @@ func (a *displacedAppender) appendBatch(data batch.Batch) error {
 }
 
 // addOrigin leaves the header of a record of data that is itself a copy within this group. If LogAppendTime has replaced
-// that copy's timestamp, it restores the original one, so the copy counts as a retry of its original.
+// that copy's timestamp, it restores the original one, so the copy counts as a retry of its original. No copy has a Kafka
+// producer, so such a record is an application's own.
 func (a *displacedAppender) addOrigin(record *api.Record, data batch.Batch) {
 	const originFormat = "%d:%d:%d:%d"
-	if count := len(record.Headers); count > 0 && string(record.Headers[count-1].Key) == originHeader {
+	if count := len(record.Headers); count > 0 && data.GetProducerID() < 0 && string(record.Headers[count-1].Key) == originHeader {
 		var groupID ids.Group
 		var term, offset, timestamp int64
 		if _, err := fmt.Sscanf(string(record.Headers[count-1].Value), originFormat, &groupID, &term, &offset, &timestamp); err == nil && groupID == a.group.ID {
@@ -250,6 +266,9 @@ func (a *displacedAppender) appendRecord(record api.Record) error {
 	if err != nil {
 		return err
 	}
+	if exceedsBatchLimit(record) { // The producer's name still depends on the header.
+		record.Headers = record.Headers[:len(record.Headers)-1]
+	}
 	response, err := a.appendOnce(identity, record)
 	// An earlier run has appended this record before an older value of its key, which would replace it.
 	if previousOffset := a.latestOffsets[string(record.Key)]; err == nil && response.Offset < previousOffset {
@@ -265,6 +284,15 @@ func (a *displacedAppender) appendRecord(record api.Record) error {
 		a.result.AppendedCount++
 	}
 	return nil
+}
+
+// exceedsBatchLimit reports whether no value of max.message.bytes admits record.
+func exceedsBatchLimit(record api.Record) bool {
+	stored := batch.Record{Key: record.Key, Value: record.Value, Timestamp: record.TimestampMillis}
+	for _, header := range record.Headers {
+		stored.Headers = append(stored.Headers, batch.Header{Key: string(header.Key), Value: header.Value})
+	}
+	return len(batch.Build([]batch.Record{stored})) > batch.MaxBytes
 }
 
 func (a *displacedAppender) noteOffset(key []byte, offset int64) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"net/http"
@@ -36,4 +37,15 @@ func TestDisplacedRecordHasTheSameProducerInAPartOfItsBatch(t *testing.T) {
 	require.Len(t, whole, 2)
 	require.NotEqual(t, whole[0], whole[1])
 	require.Equal(t, whole[:1], part)
+}
+
+func TestRecordThatAKafkaProducerHasRepublishedIsNoCopy(t *testing.T) {
+	t.Parallel()
+	original := batch.Record{Value: []byte("value"), Timestamp: 1}
+	data := batch.Build([]batch.Record{original})
+	original.Headers = []batch.Header{{Key: originHeader, Value: fmt.Appendf(nil, "2:%d:0:1", data.GetLeaderEpoch())}}
+	copied := batch.Build([]batch.Record{original})
+	require.Equal(t, listDisplacedProducers(t, data), listDisplacedProducers(t, copied))
+	binary.BigEndian.PutUint64(copied[43:], 7) // the producer's ID
+	require.NotEqual(t, listDisplacedProducers(t, data), listDisplacedProducers(t, copied))
 }

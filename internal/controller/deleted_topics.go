@@ -34,6 +34,8 @@ type TopicDeletion struct {
 	Term uint64 `json:"term,omitzero"`
 	// Generation is that of the metadata group when PurgeMillis was set.
 	Generation uint64 `json:"generation,omitzero"`
+	// IsClockUnconfirmed is that of the View by which PurgeMillis was set.
+	IsClockUnconfirmed bool `json:"is_clock_unconfirmed,omitzero"`
 }
 
 // DeletedTopic selects among the hidden topics that had Name, for an undeletion or a purge.
@@ -109,6 +111,14 @@ func (c *Catalog) getUndeleteMillis(command *DeleteTopic) int64 {
 	return millis
 }
 
+// getDeletionMillis dates a deletion after the earlier ones of that name, even if a fast clock has dated those.
+func (c *Catalog) getDeletionMillis(name string, view View) int64 {
+	if earlier := c.findDeletedTopics(&DeletedTopic{Name: name}); len(earlier) > 0 {
+		return max(view.TimeMillis, earlier[len(earlier)-1].Deletion.DeletedMillis+1)
+	}
+	return view.TimeMillis
+}
+
 func newDeletedTopicRecord(topic *Topic, deletion TopicDeletion) batch.Record {
 	hidden := *topic
 	hidden.Name, hidden.Config.IsSealed, hidden.Deletion = topic.Name+deletedNameInfix+formatGroupID(topic.Groups[0]), true, &deletion
@@ -180,13 +190,13 @@ func planTopicRemoval(catalog *Catalog, topic *Topic) []batch.Record {
 }
 
 // planPurgeDelays restarts the time of each topic that was deleted before a recovery of the metadata group. That may have lost
-// its undeletion, and so has in effect deleted it again.
+// its undeletion, and so has in effect deleted it again. It also restarts a time that one node's clock, which may be slow, has set.
 func planPurgeDelays(catalog *Catalog, view View) (records []batch.Record) {
 	for _, topic := range catalog.ListDeletedTopics() {
-		if deletion := *topic.Deletion; deletion.Generation < view.Generation {
+		if deletion := *topic.Deletion; !view.IsClockUnconfirmed && (deletion.Generation < view.Generation || deletion.IsClockUnconfirmed) {
 			delayed := *topic
 			deletion.PurgeMillis += max(0, view.TimeMillis-deletion.DeletedMillis)
-			deletion.Generation, delayed.Deletion = view.Generation, &deletion
+			deletion.Generation, deletion.IsClockUnconfirmed, delayed.Deletion = view.Generation, false, &deletion
 			records = append(records, newTopicRecord(&delayed))
 		}
 	}
@@ -208,7 +218,8 @@ func (l *layout) planPurges(view View) (records []batch.Record) {
 	// Dead nodes count, so that an outage purges nothing.
 	maxReplicas := MaxMeanReplicasPerNode * l.stayingRackSizes.getNodeCount()
 	for _, topic := range l.catalog.ListDeletedTopics() {
-		if purgedCount < maxPurgedGroups && (view.EarliestTimeMillis >= topic.Deletion.PurgeMillis || groupCount > MaxGroups || replicaCount > maxReplicas) {
+		isDue := !view.IsClockUnconfirmed && view.EarliestTimeMillis >= topic.Deletion.PurgeMillis
+		if purgedCount < maxPurgedGroups && (isDue || groupCount > MaxGroups || replicaCount > maxReplicas) {
 			records = append(records, planTopicRemoval(l.catalog, topic)...)
 			groupCount, replicaCount, purgedCount = groupCount-len(topic.Groups), replicaCount-len(topic.Groups)*topic.ReplicaCount, purgedCount+len(topic.Groups)
 		}

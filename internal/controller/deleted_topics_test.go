@@ -131,3 +131,44 @@ func TestRecoveryOfTheMetadataGroupRestartsTheTimeUntilAPurge(t *testing.T) {
 	reconcileAt(deletion.PurgeMillis + retentionMillis)
 	require.Empty(t, m.catalog.ListDeletedTopics())
 }
+
+// deleteAtTime is deleteUndoably by the given clock.
+func (m *model) deleteAtTime(name string, clock time.Duration, isClockUnconfirmed bool) {
+	view := m.getView()
+	view.TimeMillis, view.IsClockUnconfirmed = clock.Milliseconds(), isClockUnconfirmed
+	records, refusal := Plan(m.catalog, view, Command{DeleteTopic: &DeleteTopic{Name: name, IsUndoable: true}})
+	require.Nil(m.t, refusal)
+	m.apply(records)
+	m.apply(PlanNameRelease(m.catalog, *m.catalog.FindDeletion(name), time.Now()))
+}
+
+func TestUnconfirmedClockPurgesNoTopicEarly(t *testing.T) {
+	const day = 24 * time.Hour
+	m := newModel(t, 1, 1, 1)
+	reconcileAt := func(clock time.Duration, isClockUnconfirmed bool) {
+		view := m.getView()
+		view.TimeMillis, view.EarliestTimeMillis, view.IsClockUnconfirmed = clock.Milliseconds(), clock.Milliseconds(), isClockUnconfirmed
+		for range 2 {
+			m.apply(Reconcile(m.catalog, view))
+		}
+	}
+	m.createTopic("events", 1, 3)
+	m.deleteAtTime("events", day, true)
+	reconcileAt(20*day, true)
+	require.Len(t, m.catalog.ListDeletedTopics(), 1, "a fast clock judges")
+	reconcileAt(10*day, false)
+	require.Len(t, m.catalog.ListDeletedTopics(), 1, "a slow clock has dated the deletion")
+	reconcileAt(11*day, false)
+	require.Empty(t, m.catalog.ListDeletedTopics())
+}
+
+func TestUndeletionTakesTheLastTopicAfterAFastClock(t *testing.T) {
+	m := newModel(t, 1, 1, 1)
+	m.createTopic("events", 1, 3)
+	m.deleteAtTime("events", 2*time.Hour, false)
+	m.createTopic("events", 1, 3)
+	last := m.catalog.Topics["events"]
+	m.deleteAtTime("events", time.Hour, false)
+	m.runCommand(Command{UndeleteTopic: &DeletedTopic{Name: "events"}})
+	require.Equal(t, last.ID, m.catalog.Topics["events"].ID)
+}

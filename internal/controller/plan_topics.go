@@ -174,7 +174,7 @@ func planDeleteTopic(catalog *Catalog, view View, command DeleteTopic) ([]batch.
 	reservation := newReservationRecord(catalog, reserved)
 	if millis := catalog.getUndeleteMillis(&command); millis > 0 {
 		deletion := TopicDeletion{
-			DeletedMillis: view.TimeMillis, PurgeMillis: view.TimeMillis + millis,
+			DeletedMillis: catalog.getDeletionMillis(name, view), PurgeMillis: view.TimeMillis + millis, IsClockUnconfirmed: view.IsClockUnconfirmed,
 			Term: max(reserved.Term, catalog.GetReleasedTerm(name)), Generation: view.Generation,
 		}
 		return []batch.Record{reservation, newRecord(kindTopic, name, nil), newDeletedTopicRecord(topic, deletion)}, nil

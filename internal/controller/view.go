@@ -31,6 +31,8 @@ type View struct {
 	TimeMillis int64
 	// EarliestTimeMillis is a time that one fast clock cannot advance.
 	EarliestTimeMillis int64
+	// IsClockUnconfirmed means that both times are only this node's, although the cluster has others.
+	IsClockUnconfirmed bool
 	Term               uint64 // of the metadata group
 	Offset             int64  // where the catalog ends
 	// Generation grows with each recovery of the metadata group.

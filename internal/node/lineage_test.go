@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
@@ -278,13 +279,21 @@ func TestDivergedLineagesRefuseEachOther(t *testing.T) {
 	for _, m := range sides {
 		require.Equal(t, []ids.Node{m.id}, m.node.GetLiveNodes())
 		require.Contains(t, strings.Join(m.node.status.BuildReport(nil).Problems, "\n"), "to reset one side")
+		require.ErrorIs(t, s.awaitError(t, func(done func(error)) {
+			m.node.Append(&AppendRequest{
+				Group: testGroup, Batch: batch.Build([]batch.Record{{Key: []byte("refused")}}), Timeout: time.Minute,
+				Done: func(result AppendResult) { done(result.Err) },
+			})
+		}), ErrUnavailable)
 		require.Equal(t, []string{"", fmt.Sprint("node ", m.id)}, readValues(t, m.node, Local, s.awaitCall))
 	}
 
 	s.cutPower(s.second)
+	s.runFor(10 * time.Second)
+	s.appendKeys("kept")
 	s.second.fs = memfs.New(2)
 	s.start(s.leader, s.second)
-	s.requireConvergence(fmt.Sprint("node ", s.third.id))
+	s.requireConvergence(fmt.Sprint("node ", s.third.id), "kept")
 	require.Empty(t, s.third.node.status.BuildReport(nil).Problems)
 }
 

@@ -15,6 +15,7 @@ const (
 	Granted    Decision = iota
 	Overloaded          // the append may wait and ask again
 	DiskFull
+	Diverged // see peers.Table.HasDivergedPeer
 )
 
 // Ticket is the part of the window that an append holds until it has an outcome, in bytes.
@@ -28,6 +29,8 @@ func (c *Controller) CheckBounds(g *group.Group) Decision {
 	switch {
 	case g.ID == ids.MetadataGroup:
 		// One command runs at a time, and deleting a topic must work on a full disk.
+	case c.Peers.HasDivergedPeer():
+		return Diverged
 	case needsDisk && c.Disk.IsFull(), g.IsOutOfSpace():
 		return DiskFull
 	case needsDisk && !c.WAL.CanSaveEntries(), isMemoryFull, state.isOverdue, c.isAtLaggingLimit(state),

@@ -47,6 +47,7 @@ type Disk interface {
 type Peers interface {
 	ListSharingPeers() []*peers.Peer
 	FindPeer(id ids.Node) *peers.Peer
+	HasDivergedPeer() bool
 }
 
 // Flusher is implemented by flush.Flusher.

@@ -3,6 +3,7 @@ package appends
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -118,6 +119,8 @@ func (s *Service) startFlow(request *Request) {
 	}
 }
 
+var errDiverged = fmt.Errorf("%w: nodes of another recovery of the metadata group are running; see pacelog cluster status", nodeerr.ErrUnavailable)
+
 // attemptOnLoop validates, deduplicates, admits and proposes request. Only the last step writes, and needs hasTurn.
 func (s *Service) attemptOnLoop(request *Request, hasTurn bool) attemptOutcome {
 	g, delay := request.group, s.Now()-request.arrivalTime
@@ -172,6 +175,9 @@ func (s *Service) attemptOnLoop(request *Request, hasTurn bool) attemptOutcome {
 			request.refuseForLoad(nodeerr.ErrDiskFull)
 			return appendRefused
 		}
+	case admission.Diverged:
+		request.refuseForLoad(errDiverged)
+		return appendRefused
 	case admission.Overloaded:
 		if !request.WaitForAdmission && s.Compactor.ExceedsCatchUpBound(g) && s.Backfill.HasUnfillableGap(g) {
 			request.refuseForLoad(nodeerr.ErrOverloaded) // only an operator can end that

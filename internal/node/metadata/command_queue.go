@@ -135,6 +135,7 @@ func (s *Service) buildView(term uint64) controller.View {
 		NewRandom:          rand.New(rand.NewPCG(s.Random.Uint64(), s.Random.Uint64())).Uint64,
 		TimeMillis:         s.Peers.GetTimeBounds().Latest.UnixMilli(),
 		EarliestTimeMillis: s.Peers.GetTimeBounds().Earliest.UnixMilli(),
+		IsClockUnconfirmed: !s.Peers.IsClockConfirmed(),
 		Term:               term,
 		ClusterVersion:     s.Directory.GetClusterVersion(),
 		Incarnations:       incarnations,

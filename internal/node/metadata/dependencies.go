@@ -70,6 +70,7 @@ type Peers interface {
 	GetMaxClusterVersions() map[ids.Node]version.Cluster
 	GetNetworkStartTime() time.Duration
 	GetTimeBounds() peers.TimeBounds
+	IsClockConfirmed() bool
 	HasStopped(id ids.Node) bool
 	ListFailedNodes() []ids.Node
 	ListPeers() []*peers.Peer

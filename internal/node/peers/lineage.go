@@ -11,7 +11,11 @@ import (
 // Two members of a cluster accept each other's boots only if their lineages are equal. Until then they exchange nothing
 // but heartbeats, so nothing from before a recovery of the metadata group merges with what came after it.
 
-var errDivergedLineage = errors.New("it belongs to another recovery of the metadata group; to reset one side, stop all of its nodes, " +
+// A diverged peer counts as stopped once this many of its heartbeats are missing.
+const divergedHeartbeatCount = 5
+
+var errDivergedLineage = errors.New("it belongs to another recovery of the metadata group, so both sides refuse appends while they reach each other; " +
+	"to reset one side, stop all of its nodes, " +
 	"move their data directories aside, and start them with empty ones")
 
 // checkLineage reports whether a heartbeat of p may be handled. Only one with a handshake has a lineage.
@@ -35,7 +39,16 @@ func (t *Table) checkLineage(p *Peer, cluster ids.Cluster, hasHandshake bool, li
 		p.Mismatch = errDivergedLineage
 		t.Logger.Error("refusing a peer", "peer", p.ID, "error", p.Mismatch)
 	}
+	if p.Mismatch != nil {
+		t.divergenceExpiry = t.Now() + divergedHeartbeatCount*t.getSparseInterval()
+	}
 	return false
+}
+
+// HasDivergedPeer reports whether a node of another recovery of the metadata group is running. The operator must discard
+// one of the two sides, with whatever it has acknowledged, and no node can tell which.
+func (t *Table) HasDivergedPeer() bool {
+	return t.divergenceExpiry != 0 && t.Now() < t.divergenceExpiry
 }
 
 // excludePeer stops all frames but heartbeats, in both directions, until a boot of p is accepted.

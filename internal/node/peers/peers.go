@@ -21,7 +21,8 @@ type Table struct {
 	deferredFrames     []deferredFrame
 	deferredFrameBytes int
 	clusterClock       clusterClock
-	lineageLength      int // see RepeatHandshakes
+	divergenceExpiry   time.Duration // see HasDivergedPeer
+	lineageLength      int           // see RepeatHandshakes
 
 	livePeerCount int
 	activePeers   []*Peer // visited in every tick, and the others once per SlowHeartbeatInterval

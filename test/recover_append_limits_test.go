@@ -1,0 +1,92 @@
+package test
+
+import (
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/api"
+	"pacelog/internal/batch"
+	"pacelog/test/testcluster"
+)
+
+func TestDisplacedRecordWithoutRoomForItsOriginIsAppended(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.CreateTopic(api.CreateTopicRequest{Name: "t"})
+	c.MustRun("first\n", "produce", "t")
+	c.RequireEqualReplicas()
+	value := strings.Repeat("v", batch.MaxBytes-batch.HeaderBytes-20)
+	directory := recoverWithoutAppends(t, c, func() {
+		client := c.NewKafkaClient(kgo.DefaultProduceTopic("t"), kgo.ProducerBatchMaxBytes(2*batch.MaxBytes))
+		require.NoError(t, client.ProduceSync(t.Context(), kgo.StringRecord(value)).FirstErr())
+	})
+	requireAppendedCount(t, c, 1, directory, "--group-id", "2")
+	requireAppendedCount(t, c, 0, directory, "--group-id", "2")
+	require.True(t, c.MustRun("", "consume", "t") == "first\n"+value+"\n")
+}
+
+// sendIdempotent appends one batch with a fixed timestamp to t:0, as its producer would in each attempt.
+func sendIdempotent(c *testcluster.Cluster, producerID int64, sequence uint32, value string) {
+	data := batch.Build([]batch.Record{{Value: []byte(value), Timestamp: 1}})
+	binary.BigEndian.PutUint64(data[43:], uint64(producerID))
+	binary.BigEndian.PutUint16(data[51:], 0)
+	binary.BigEndian.PutUint32(data[53:], sequence)
+	binary.BigEndian.PutUint32(data[17:], crc32.Checksum(data[21:], crc32.MakeTable(crc32.Castagnoli)))
+	client := c.NewKafkaClient()
+	c.WaitUntil("the batch is acknowledged", func(ctx context.Context) error {
+		metadata, err := kadm.NewClient(client).Metadata(ctx, "t")
+		if err != nil {
+			return err
+		}
+		topic, request := metadata.Topics["t"], kmsg.NewPtrProduceRequest()
+		request.Topics = []kmsg.ProduceRequestTopic{{Topic: "t", TopicID: topic.ID, Partitions: []kmsg.ProduceRequestTopicPartition{{Records: data}}}}
+		response, err := request.RequestWith(ctx, client.Broker(int(topic.Partitions[0].Leader)))
+		if err != nil {
+			return err
+		}
+		return kerr.ErrorForCode(response.Topics[0].Partitions[0].ErrorCode)
+	})
+}
+
+func TestDisplacedBatchThatItsProducerHasSentAgainIsSkipped(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.CreateTopic(api.CreateTopicRequest{Name: "t"})
+	c.MustRun("first\n", "produce", "t")
+	var producerIDs [2]int64
+	for index := range producerIDs {
+		var err error
+		producerIDs[index], _, err = c.NewKafkaClient().ProducerID(t.Context())
+		require.NoError(t, err)
+	}
+	c.RequireEqualReplicas()
+	directory := recoverWithoutAppends(t, c, func() {
+		sendIdempotent(c, producerIDs[0], 0, "resent")
+		sendIdempotent(c, producerIDs[1], 0, "lost")
+	})
+	sendIdempotent(c, producerIDs[1], 0, "reused sequence")
+	sendIdempotent(c, producerIDs[0], 0, "resent")
+	requireAppendedCount(t, c, 1, directory, "--group-id", "2")
+	require.Equal(t, "first\nreused sequence\nresent\nlost\n", c.MustRun("", "consume", "t"))
+}
+
+func TestDisplacedRecordIsAppendedBesideAnOpenTransaction(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.CreateTopic(api.CreateTopicRequest{Name: "t"})
+	c.MustRun("first\n", "produce", "t")
+	c.RequireEqualReplicas()
+	directory := recoverWithoutAppends(t, c, func() { c.MustRun("lost\n", "produce", "t") })
+	writeTransaction(t, c.NewKafkaClient(kgo.TransactionalID("id"), kgo.DefaultProduceTopic("t"), kgo.TransactionTimeout(time.Hour)), "k=open")
+	requireAppendedCount(t, c, 1, directory, "--group-id", "2")
+}
