@@ -16,7 +16,17 @@ import (
 // excessConnectionCount connections past the limit are accepted, to be told why they are refused.
 const excessConnectionCount = 64
 
-// countingListener enforces Limits.MaxConnections.
+// GetConnectionCount returns the number of open connections.
+func (s *Server) GetConnectionCount() int { return int(s.connectionCount.Load()) }
+
+func (s *Server) getConnectionLimit() int {
+	if limits := &s.config.Limits; limits.GetDescriptorShare != nil {
+		return min(limits.MaxConnections, limits.GetDescriptorShare())
+	}
+	return s.config.Limits.MaxConnections
+}
+
+// countingListener enforces getConnectionLimit.
 type countingListener struct {
 	net.Listener
 	server *Server
@@ -28,7 +38,7 @@ func (l *countingListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		excess := l.server.connectionCount.Add(1) - int64(l.server.config.Limits.MaxConnections)
+		excess := l.server.connectionCount.Add(1) - int64(l.server.getConnectionLimit())
 		accepted := &connection{Conn: socket, server: l.server, isExcess: excess > 0}
 		accepted.resetVersion()
 		if excess <= excessConnectionCount {

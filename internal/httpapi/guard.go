@@ -27,7 +27,7 @@ func (s *Server) guardRequests(router http.Handler) http.HandlerFunc {
 		}
 		// A node at its limit is neither dead nor unresponsive.
 		if isExcess && r.URL.Path != "/healthz" && r.URL.Path != "/metrics" {
-			s.writeError(w, r, newError(errConnectionLimit, "this node has reached its limit of %d HTTP connections", s.config.Limits.MaxConnections))
+			s.writeError(w, r, newError(errConnectionLimit, "this node has reached its limit of %d HTTP connections", s.getConnectionLimit()))
 		} else if failure := cmp.Or(s.checkHost(r), checkOrigin(r)); failure != nil {
 			s.auditFailure(r, nil, failure)
 			s.writeError(w, r, failure)

@@ -32,6 +32,8 @@ const (
 type Limits struct {
 	// MaxConnections is the number of open connections past which requests on new ones get 503.
 	MaxConnections int
+	// GetDescriptorShare, if set, is a further bound on the connections, which varies with those of other protocols.
+	GetDescriptorShare func() int
 	// IdleTimeout closes a connection without requests.
 	IdleTimeout time.Duration
 	// StallTimeout ends a request whose body or response makes no progress.

@@ -68,14 +68,16 @@ type Config struct {
 type Limits struct {
 	// MaxConnections closes further connections as they are accepted. The default is 100,000.
 	MaxConnections int
+	// GetDescriptorShare, if set, is a further bound on the connections, which varies with those of other protocols.
+	GetDescriptorShare func() int
 	// IdleTimeout closes a connection that sends no request. The default is 10 minutes.
 	IdleTimeout time.Duration
 }
 
 func (l Limits) fillDefaults() Limits {
 	return Limits{
-		MaxConnections: cmp.Or(l.MaxConnections, 100_000),
-		IdleTimeout:    cmp.Or(l.IdleTimeout, 10*time.Minute),
+		MaxConnections: cmp.Or(l.MaxConnections, 100_000), GetDescriptorShare: l.GetDescriptorShare,
+		IdleTimeout: cmp.Or(l.IdleTimeout, 10*time.Minute),
 	}
 }
 

@@ -139,7 +139,15 @@ func (s *Server) tryDelayConnection(conn *net.TCPConn) bool {
 
 // isAtConnectionLimit counts the delayed connections too, because each has a descriptor. It requires the mutex.
 func (s *Server) isAtConnectionLimit() bool {
-	return len(s.connections)+s.starts.getCount() >= s.config.Limits.MaxConnections
+	count, limits := len(s.connections)+s.starts.getCount(), &s.config.Limits
+	return count >= limits.MaxConnections || limits.GetDescriptorShare != nil && count >= limits.GetDescriptorShare()
+}
+
+// GetConnectionCount includes the delayed connections.
+func (s *Server) GetConnectionCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.connections) + s.starts.getCount()
 }
 
 func (s *Server) startConnection(conn *net.TCPConn) error {

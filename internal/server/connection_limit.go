@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"syscall"
 )
 
@@ -11,7 +12,7 @@ const (
 	// connectionMemoryDivisor of the memory limit is for the connections of one front end.
 	connectionMemoryDivisor                         = 3
 	maxKafkaConnectionCount, maxHTTPConnectionCount = 100_000, 10_000
-	// reservedDescriptorDivisor of the limit on open files stays free of Kafka connections, for segments and peers.
+	// reservedDescriptorDivisor of the limit on open files stays free of client connections, for segments and peers.
 	reservedDescriptorDivisor = 8
 )
 
@@ -30,9 +31,17 @@ func computeConnectionLimits(memoryLimitBytes int64, descriptorLimit uint64, use
 	}
 }
 
-// getConnectionLimits reads the limit on open files, which the Go runtime has raised to its hard limit.
-func (s *server) getConnectionLimits() connectionLimits {
+// computeDescriptorShare returns how many connections a front end may have beside otherCount of the other one. It is
+// never 0, so that Kafka clients cannot lock out an operator, nor HTTP clients all producers.
+func computeDescriptorShare(descriptorLimit uint64, otherCount int) int {
+	limit := int(min(descriptorLimit, math.MaxInt32))
+	reservedCount := limit / reservedDescriptorDivisor
+	return max(limit-reservedCount-otherCount, reservedCount/reservedDescriptorDivisor)
+}
+
+// getDescriptorLimit reads the limit on open files, which the Go runtime has raised to its hard limit.
+func getDescriptorLimit() uint64 {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for an invalid argument
-	return computeConnectionLimits(s.config.MemoryLimitBytes, limit.Cur, s.certificates != nil)
+	return limit.Cur
 }

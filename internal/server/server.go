@@ -216,7 +216,12 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 		Memory:       budgets,
 	}
 	httpConfig.Limits.KeyIndexBytes = memoryLimitBytes / 16
-	limits := s.getConnectionLimits()
+	var kafkaServer *kafka.Server
+	var httpServer *httpapi.Server
+	descriptorLimit := getDescriptorLimit()
+	limits := computeConnectionLimits(memoryLimitBytes, descriptorLimit, s.certificates != nil)
+	kafkaConfig.Limits.GetDescriptorShare = func() int { return computeDescriptorShare(descriptorLimit, httpServer.GetConnectionCount()) }
+	httpConfig.Limits.GetDescriptorShare = func() int { return computeDescriptorShare(descriptorLimit, kafkaServer.GetConnectionCount()) }
 	kafkaConfig.Limits.MaxConnections, httpConfig.Limits.MaxConnections = limits.kafkaCount, limits.httpCount
 	if s.certificates != nil {
 		authenticator := s.startAuthenticator(ctx, n)
@@ -226,7 +231,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	quotas := quota.NewLimiter(n.GetCatalog, logger)
 	kafkaConfig.Quotas, httpConfig.Quotas = quotas, quotas
 	kafkaConfig.Audit, httpConfig.Audit = s.auditLog, s.auditLog
-	kafkaServer := kafka.NewServer(kafkaConfig)
+	kafkaServer = kafka.NewServer(kafkaConfig)
 	s.acceptDrops(n, kafkaServer)
 	adminService := admin.New(n, kafkaServer)
 	adminService.SetAuditLog(s.auditLog)
@@ -235,7 +240,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	go watchStorage(ctx, s.config.listDataDirectories(), logger, adminService.SetStorageWarnings)
 	adminService.PublishKafkaListener(s.config.describeKafkaListener())
 	httpConfig.Admin, httpConfig.ListConsumerGroups = adminService, adminService.ListLocalConsumerGroups
-	httpServer := httpapi.New(httpConfig)
+	httpServer = httpapi.New(httpConfig)
 
 	failures := make(chan error, 3)
 	serve := func(run func(net.Listener) error, listener net.Listener) {
