@@ -30,13 +30,15 @@ func (c *Catalog) GetAssignment(group *Group) []ids.Node {
 	return topic.Assignments[group.Partition]
 }
 
+// IsNodeLeaving reports whether the node is being decommissioned, or is no member.
+func (c *Catalog) IsNodeLeaving(id ids.Node) bool {
+	return c.Nodes[id] == nil || c.Nodes[id].State == NodeDecommissioning || c.Nodes[id].State == NodeDecommissioned
+}
+
 // GetTargetVoters returns the group's assignment, unless one of its nodes is leaving, and otherwise its placement.
 func (c *Catalog) GetTargetVoters(group *Group) []ids.Node {
 	assignment := c.GetAssignment(group)
-	isLeaving := func(id ids.Node) bool {
-		return c.Nodes[id] == nil || c.Nodes[id].State == NodeDecommissioning || c.Nodes[id].State == NodeDecommissioned
-	}
-	if assignment == nil || slices.ContainsFunc(assignment, isLeaving) {
+	if assignment == nil || slices.ContainsFunc(assignment, c.IsNodeLeaving) {
 		return group.Voters
 	}
 	return assignment

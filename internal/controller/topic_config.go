@@ -179,6 +179,11 @@ var topicOptions = slices.Concat(effectiveTopicOptions, ineffectiveTopicOptions)
 
 const maxReplicaCount = 5
 
+// IsOwnTopicSetting reports whether Apache Kafka lacks the setting.
+func IsOwnTopicSetting(name string) bool {
+	return name == CompactionRetainBytesSetting || name == LeaderRackSetting || name == KeyLookupSetting
+}
+
 func hasOption(options []option[TopicConfig], name string) bool {
 	return slices.ContainsFunc(options, func(o option[TopicConfig]) bool { return o.name == name })
 }

@@ -31,6 +31,7 @@ var isAuditedByKey = map[kmsg.Key]bool{
 	kmsg.DescribeGroups: false, kmsg.ListGroups: false, kmsg.ConsumerGroupDescribe: false, kmsg.DescribeConfigs: false, kmsg.DescribeCluster: false,
 	kmsg.DescribeLogDirs: false, kmsg.ListPartitionReassignments: false, kmsg.DescribeACLs: false, kmsg.DescribeUserSCRAMCredentials: false,
 	kmsg.DescribeClientQuotas: false, kmsg.DescribeQuorum: false, kmsg.DescribeProducers: false, kmsg.DescribeTransactions: false, kmsg.ListTransactions: false,
+	kmsg.AlterReplicaLogDirs: false, // it changes nothing
 }
 
 // resourceDenial is a denial that names its resource in the audit log.

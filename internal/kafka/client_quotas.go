@@ -76,6 +76,9 @@ func describeQuota(names map[string]*controller.QuotaName, rates map[controller.
 	return entry
 }
 
+// unsupportedQuotas are Kafka's other kinds for users and clients. Declarative tools remove those that they do not set.
+var unsupportedQuotas = []string{"request_percentage", "controller_mutation_rate"}
+
 func parseQuotaChange(entry *kmsg.AlterClientQuotasRequestEntry) (controller.Quota, error) {
 	change := controller.Quota{Rates: map[controller.Direction]float64{}}
 	names := listQuotaNames(&change.Entity)
@@ -92,6 +95,9 @@ func parseQuotaChange(entry *kmsg.AlterClientQuotasRequestEntry) (controller.Quo
 		}
 	}
 	for _, operation := range entry.Ops {
+		if operation.Remove && slices.Contains(unsupportedQuotas, operation.Key) {
+			continue
+		}
 		direction := controller.Direction(operation.Key)
 		if _, isRepeated := change.Rates[direction]; isRepeated || !operation.Remove && operation.Value == 0 {
 			return change, refuse(kerr.InvalidRequest, fmt.Sprintf("quota %.80q is repeated or 0; to stop a client, deny it the right", operation.Key))

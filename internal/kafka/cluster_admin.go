@@ -38,6 +38,7 @@ func listClusterAPIs() map[kmsg.Key]api {
 		kmsg.AlterClientQuotas:            {0, 1, names, respondWith((*call).handleAlterClientQuotas)},
 		kmsg.ElectLeaders:                 {0, 2, names, respondWith((*call).handleElectLeaders)},
 		kmsg.AlterPartitionAssignments:    {0, 1, partitions, respondWith((*call).handleAlterReassignments)},
+		kmsg.AlterReplicaLogDirs:          {1, 2, names, respondWith((*call).handleAlterReplicaLogDirs)},
 		kmsg.DescribeQuorum:               {0, 2, small, respondWith((*call).handleDescribeQuorum)},
 		kmsg.UpdateFeatures:               {0, 2, small, respondWith((*call).handleUpdateFeatures)},
 	}

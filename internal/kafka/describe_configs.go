@@ -61,8 +61,8 @@ func (c *call) handleDescribeConfigs(request *kmsg.DescribeConfigsRequest) *kmsg
 		for _, setting := range settings {
 			if len(resource.ConfigNames) == 0 || slices.Contains(resource.ConfigNames, setting.Name) {
 				description := describeSetting(request, resource.ResourceType, setting)
-				// MirrorMaker copies every override that is not read-only, and Apache Kafka refuses a topic with this one.
-				if setting.Name == controller.CompactionRetainBytesSetting && c.hasTrait(copiesTopicSettings) {
+				// MirrorMaker copies every override that is not read-only, and Apache Kafka refuses a topic with an unknown one.
+				if controller.IsOwnTopicSetting(setting.Name) && c.hasTrait(copiesTopicSettings) {
 					description.ReadOnly = true
 				}
 				result.Configs = append(result.Configs, description)

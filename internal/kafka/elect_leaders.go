@@ -81,9 +81,19 @@ func listAllPartitions(catalog *controller.Catalog) (topics []kmsg.ElectLeadersR
 	return topics
 }
 
+// findPreferredLeader returns the first node of the group's assignment that is not leaving the cluster, or ids.NoNode.
+func findPreferredLeader(catalog *controller.Catalog, group *controller.Group) ids.Node {
+	for _, id := range catalog.GetAssignment(group) {
+		if !catalog.IsNodeLeaving(id) {
+			return id
+		}
+	}
+	return ids.NoNode
+}
+
 // electLeader does not force the transfer, so that a periodic job cannot make leadership flap.
 func (c *call) electLeader(catalog *controller.Catalog, group ids.Group, isUnclean bool) error {
-	leader, assignment := c.server.node.GetGroupView(group).Leader, catalog.GetAssignment(catalog.Groups[group])
+	leader, preferred := c.server.node.GetGroupView(group).Leader, findPreferredLeader(catalog, catalog.Groups[group])
 	switch {
 	case leader == ids.NoNode && isUnclean:
 		return errUncleanElection
@@ -91,13 +101,13 @@ func (c *call) electLeader(catalog *controller.Catalog, group ids.Group, isUncle
 		return errNoMajority
 	case isUnclean:
 		return errLeaderIsElected
-	case assignment == nil || assignment[0] == leader:
+	case preferred == ids.NoNode || preferred == leader:
 		return errLeaderIsPreferred
 	}
-	_, err := c.server.admin.TransferLeader(c.ctx, group, adminapi.TransferRequest{Target: &assignment[0]})
+	_, err := c.server.admin.TransferLeader(c.ctx, group, adminapi.TransferRequest{Target: &preferred})
 	code, message := describeClusterError(err)
 	placement := catalog.Groups[group]
-	c.auditChange(formatAuditResource(controller.TopicResource, placement.Topic), map[string]any{"partition": placement.Partition, "leader": assignment[0]}, code, message)
+	c.auditChange(formatAuditResource(controller.TopicResource, placement.Topic), map[string]any{"partition": placement.Partition, "leader": preferred}, code, message)
 	if code == kerr.InvalidRequest.Code {
 		return refuse(kerr.PreferredLeaderNotAvailable, err.Error())
 	}

@@ -17,7 +17,7 @@ func TestOwnSettingIsReadOnlyForMirrorMaker(t *testing.T) {
 	}}
 	for clientID, expected := range map[string][]string{
 		"adminclient-1": nil,
-		"pacelog->kafka|MirrorSourceConnector|replication-source-admin": {controller.CompactionRetainBytesSetting},
+		"pacelog->kafka|MirrorSourceConnector|replication-source-admin": {controller.CompactionRetainBytesSetting, controller.LeaderRackSetting, controller.KeyLookupSetting},
 	} {
 		c := h.connect()
 		_, err := c.Write(kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID)).AppendRequest(nil, request, 0))
@@ -28,6 +28,6 @@ func TestOwnSettingIsReadOnlyForMirrorMaker(t *testing.T) {
 				readOnlyNames = append(readOnlyNames, setting.Name)
 			}
 		}
-		require.Equal(t, expected, readOnlyNames)
+		require.ElementsMatch(t, expected, readOnlyNames)
 	}
 }

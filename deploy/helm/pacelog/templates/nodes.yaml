@@ -128,11 +128,15 @@ spec:
           {{- include "pacelog.containerSecurity" . | nindent 10 }}
           volumeMounts:
             - {name: data, mountPath: /var/lib/pacelog}
+            - {name: log, mountPath: /var/log/pacelog}
             - {name: config, mountPath: /etc/pacelog/config, readOnly: true}
             {{- if not .Values.insecure }}
             - {name: tls, mountPath: /etc/pacelog/tls, readOnly: true}
             {{- end }}
       volumes:
+        # For the setting audit-log. It lasts as long as the pod.
+        - name: log
+          emptyDir: {}
         - name: config
           configMap: {name: {{ $name }}}
         {{- if not .Values.insecure }}
