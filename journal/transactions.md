@@ -80,7 +80,7 @@ An entry is dropped at the purge point, not at the compaction point: only then h
 - A recovery can hold batches whose entries it never applied. It rebuilds the transactions from them, for which each marker names its first offset.
   The same field replaces a page that the recovery has given up.
 
-A consistent cut across groups was not built. It needs either a pause of all commits during the snapshots, or a restore that rewrites outcomes. The backup names the IDs that it may split instead.
+At first, a backup only named the IDs that it might split. It now makes [a consistent cut](bugs/bug-backup-splits-transaction.md).
 
 ## Checking real processes
 

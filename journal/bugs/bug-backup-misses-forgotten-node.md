@@ -18,5 +18,8 @@ until a node with that ID has started on an empty data directory; it can then be
 **Open:** If all nodes that knew the holder have lost their disks, the reachable files are byte for byte those of a history in which it never joined.
 That history has a complete backup and must exit with 0, so no rule is right for both. Back up again when the holder returns.
 
+**It returned in 0.5.0,** which deleted the check when it began to fence the nodes that miss a recovery. The check is back. Nodes 2 and 3 of the symptom now
+restart with an empty WAL, so a report also lists the peers that the node's fenced WALs name, until an operator deletes those directories.
+
 **Tests:** `TestBackupReportsAForgottenNodeThatAPeerKnows`, `TestCreateReportsUnregisteredPeersOnlyAfterAMetadataRecovery`.
-`TestBackupReportsAGroupWhoseHolderARecoveryForgot` checks that the files of both histories are identical, and is an expected failure.
+`TestHolderThatARecoveryForgotIsFenced` shows the open case.
