@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/version"
@@ -133,4 +135,15 @@ func TestLatestRecordNeedsAConfirmedPartitionCount(t *testing.T) {
 	scripted.isCatalogUnconfirmed.Store(true)
 	server.sendGet("/v1/topics/events/latest?key=a").requireError(errUnavailable, "partition count")
 	server.sendGet("/v1/topics/events/latest?key=a&partition=0").requireOK()
+}
+
+func TestLatestRecordIsNoValueThatARecordInAnUnrelatedPartitionHasReplaced(t *testing.T) {
+	_, server := startScriptedLog(t, Limits{KeyIndexBytes: 16 << 20})
+	server.sendPost("/v1/topics/fleet/records?key=copied", "replaced").requireOK()
+	server.sendPost("/v1/topics/fleet/records?key=copied&partition=7", "latest").requireOK()
+	var err error
+	if strings.Contains(server.sendGet("/v1/topics/fleet/latest?key=copied&partitioner=murmur2").body, `"value":"replaced"`) {
+		err = errors.New("the lookup returns the replaced value")
+	}
+	expectedtest.RequireFailure(t, err, "returns the replaced value")
 }

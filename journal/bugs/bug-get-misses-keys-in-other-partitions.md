@@ -19,5 +19,6 @@ Fixing only the copy would leave producers that choose their partition.
 the log no longer tells that history from one with a late tombstone.
 
 **Open.** A record where the partitioner puts the key is still the answer, even if a producer has written a newer one to an unrelated partition. Finding that would make every lookup read all partitions, and offsets would not order the two.
+`TestLatestRecordIsNoValueThatARecordInAnUnrelatedPartitionHasReplaced` is the expected failure.
 
 **Test.** `TestLatestRecordIsFoundInAPartitionThatNoPartitionerSelects`, `TestGetRefusesAValueThatAPurgedTombstoneInAnEarlierPartitionMayHaveReplaced` and `TestRemovalTimesBoundEachRemovedRecord`.
