@@ -1370,6 +1370,8 @@ components:
           type: integer
         generation:
           type: integer
+        is_clock_unconfirmed:
+          type: boolean
         purge_ms:
           type: integer
         term:
