@@ -75,6 +75,7 @@ func New(n *node.Node, offsets OffsetSource) *Service {
 	copiesMethod.register(s, s.getLocalCopies)
 	recoverMethod.register(s, s.recoverLocalGroup)
 	unplacedMethod.register(s, s.getLocalUnplaced)
+	tokenKeysMethod.register(s, s.getLocalTokenKeys)
 	hashMethod.register(s, s.hashLocalRecords)
 	return s
 }

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,11 +40,15 @@ type keySet struct {
 	keys      atomic.Pointer[[]jose.JSONWebKey] // nil until the first load has succeeded
 	lastLoad  atomic.Pointer[keyLoad]
 	refreshes singleflight.Group
+
+	mutex sync.Mutex // orders the writes of keys
+	// fetchTime precedes the request to the issuer that has returned keys, which may have been another node's.
+	fetchTime time.Time
 }
 
 type keyLoad struct {
-	time time.Time
-	err  error
+	startTime, endTime time.Time
+	err                error
 }
 
 // NewTokenVerifier checks config, and loads its key set if that is a file. The caller must call Run.
@@ -61,7 +66,7 @@ func NewTokenVerifier(config TokenConfig, logger *slog.Logger) (*TokenVerifier, 
 		if err != nil {
 			return nil, fmt.Errorf("--oauth-jwks: %w", err)
 		}
-		verifier.keys.Store(&keys)
+		verifier.storeKeys(keys, time.Now())
 		return verifier, nil
 	}
 	parsed, err := url.Parse(config.KeySet)
@@ -124,31 +129,49 @@ func (s *keySet) findKeys(ctx context.Context, keyID string) ([]jose.JSONWebKey,
 		return keys, nil
 	}
 	// The issuer may have just added the key. A refusal is final for clients, so it needs a load that began after the token arrived.
-	if !retry.Sleep(ctx, time.Until(s.lastLoad.Load().time.Add(minKeyRefreshInterval))) {
-		return nil, ctx.Err()
+	for arrivalTime := time.Now(); ; {
+		if !retry.Sleep(ctx, time.Until(s.lastLoad.Load().endTime.Add(minKeyRefreshInterval))) {
+			return nil, ctx.Err()
+		}
+		err := s.refreshKeys(ctx)
+		isRecent := !s.lastLoad.Load().startTime.Before(arrivalTime) // a load stores its keys first
+		switch keys := selectKeys(); {
+		case len(keys) > 0 || err == nil && isRecent:
+			return keys, nil
+		case err != nil:
+			return nil, fmt.Errorf("%w: the issuer's keys are unavailable", ErrBusy)
+		}
 	}
-	if err := s.refreshKeys(ctx); err != nil {
-		return nil, fmt.Errorf("%w: the issuer's keys are unavailable", ErrBusy)
+}
+
+// storeKeys keeps whichever keys the issuer has returned later.
+func (s *keySet) storeKeys(keys []jose.JSONWebKey, fetchTime time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if fetchTime.Before(s.fetchTime) {
+		return
 	}
-	return selectKeys(), nil
+	s.fetchTime = fetchTime
+	if replaced := s.keys.Swap(&keys); len(keys) == 0 && (replaced == nil || len(*replaced) > 0) {
+		s.logger.Warn("the token issuer publishes no signing key, so every token is refused", "source", s.source)
+	}
 }
 
 // refreshKeys loads the keys, unless another caller has just done so.
 func (s *keySet) refreshKeys(ctx context.Context) error {
 	results := s.refreshes.DoChan("", func() (any, error) {
 		previous := s.lastLoad.Load()
-		if time.Since(previous.time) < minKeyRefreshInterval {
+		if time.Since(previous.endTime) < minKeyRefreshInterval {
 			return nil, previous.err
 		}
+		startTime := time.Now()
 		keys, err := s.loadKeys()
 		if err == nil {
-			if replaced := s.keys.Swap(&keys); len(keys) == 0 && (replaced == nil || len(*replaced) > 0) {
-				s.logger.Warn("the token issuer publishes no signing key, so every token is refused", "source", s.source)
-			}
+			s.storeKeys(keys, startTime)
 		} else if previous.err == nil {
 			s.logger.Warn("cannot load the token issuer's keys; any previous ones stay in use", "error", err)
 		}
-		s.lastLoad.Store(&keyLoad{time.Now(), err})
+		s.lastLoad.Store(&keyLoad{startTime, time.Now(), err})
 		return nil, err
 	})
 	select {

@@ -236,6 +236,9 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	adminService := admin.New(n, kafkaServer)
 	adminService.SetAuditLog(s.auditLog)
 	adminService.SetCredentialSources(s.certificates, s.tokens)
+	if s.tokens != nil {
+		go s.tokens.FollowPeers(ctx, adminService.ListPeerTokenKeys)
+	}
 	kafkaServer.SetClusterAdmin(adminService)
 	go watchStorage(ctx, s.config.listDataDirectories(), logger, adminService.SetStorageWarnings)
 	adminService.PublishKafkaListener(s.config.describeKafkaListener())
