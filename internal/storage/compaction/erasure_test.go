@@ -29,5 +29,11 @@ func TestErasureDeletesAFileThatWasReplacedInPart(t *testing.T) {
 		r.compact(t, target)
 		r.requireContent(t, log, target)
 		require.Equal(t, mustErase, r.countFiles(firstPath) == 0)
+
+		target.MustErase = true // a deadline that is set after the last pass
+		require.Equal(t, !mustErase, IsNeeded(r.store.GetCoverage(), target))
+		r.compact(t, target)
+		r.requireContent(t, log, target)
+		require.Zero(t, r.countFiles(firstPath))
 	}
 }

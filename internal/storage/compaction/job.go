@@ -8,6 +8,7 @@ package compaction
 
 import (
 	"fmt"
+	"slices"
 
 	"pacelog/internal/aborted"
 	"pacelog/internal/storage/segment"
@@ -38,7 +39,10 @@ type Target struct {
 // IsNeeded reports, without I/O, whether a store with this coverage differs from target.
 func IsNeeded(coverage *segment.Coverage, target Target) bool {
 	return max(coverage.CompactedThrough, target.LogStart) < target.CompactionPoint ||
-		max(coverage.PurgedThrough, target.LogStart) < min(target.PurgePoint, target.CompactionPoint)
+		max(coverage.PurgedThrough, target.LogStart) < min(target.PurgePoint, target.CompactionPoint) ||
+		target.MustErase && slices.ContainsFunc(coverage.PartialExtents, func(partial segment.Range) bool {
+			return max(partial.Start, target.LogStart) < min(partial.End, target.CompactionPoint)
+		})
 }
 
 // Job compacts one store, beside concurrent reads, writes and deletions. At most one runs per store.

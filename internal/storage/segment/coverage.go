@@ -30,6 +30,8 @@ type Coverage struct {
 	HasReloadableFiles bool // see ReloadFile
 	// HungRanges are suspended because a read did not return. No error has shown that they are damaged.
 	HungRanges []Range
+	// PartialExtents are the remainders of the files whose first records a compaction has replaced, and which still hold them.
+	PartialExtents []Range
 	// RecordedLogStart is the latest argument of RecordLogStart that the store knows of, or 0.
 	RecordedLogStart int64
 	// EndDigest is the log's running digest at the end of Written, or 0 if that is unknown.
@@ -87,6 +89,9 @@ func (s *Store) computeCoverage() *Coverage {
 		coverage.Durable = appendMerged(coverage.Durable, current.intersect(current.file.durable.Range))
 		coverage.StoredBytes += current.prorate(vfs.AlignUp(written.getStoredBytes()), current.Range)
 		coverage.RawBytes += current.countRawBytes(current.Range)
+		if current.Start > written.Start {
+			coverage.PartialExtents = append(coverage.PartialExtents, current.Range)
+		}
 		coverage.MaxAppendTime = max(coverage.MaxAppendTime, written.appendTime)
 		if last := len(coverage.snapshots) - 1; written.compactionPoint == 0 {
 			coverage.UncompactedBytes += current.countRawBytes(Range{current.cleanPoint, current.End})
