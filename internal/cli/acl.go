@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -65,11 +66,35 @@ func newACLChangeCommand(command *cobra.Command, verb string, change func(*api.C
 		default:
 			return fmt.Errorf("--type %.40q must be topic, consumer-group, transactional-id or cluster, or any together with --prefix", resourceType)
 		}
-		if err := change(s.client, s.ctx, acl); err != nil {
+		if err := changeACLParts(acl, func(part api.ACL) error { return change(s.client, s.ctx, part) }); err != nil {
 			return err
 		}
 		return s.printMessage(acl, "%s the ACL: %s %s to %s on %s.", verb, getEffect(acl), acl.User, acl.Right, acl.GetResource())
 	})
+}
+
+// changeACLParts calls change with acl or, if no ACL of the type any can have its right, with one ACL for each type that
+// has it. An absent part is an error only if all are.
+func changeACLParts(acl api.ACL, change func(api.ACL) error) (absence error) {
+	parts := acl.ListTypedParts()
+	if acl.Right.IsApplicable(acl.GetResource().Type) || len(parts) == 0 {
+		return change(acl)
+	}
+	hasChanged := false
+	for _, part := range parts {
+		err := change(part)
+		if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal && refusal.Code == string(controller.CodeNotFound) {
+			absence = err
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", part.Resource, err)
+		} else {
+			hasChanged = true
+		}
+	}
+	if hasChanged {
+		return nil
+	}
+	return absence
 }
 
 func getEffect(acl api.ACL) string {

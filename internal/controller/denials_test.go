@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -151,4 +152,11 @@ func TestNoStepOfRevokeAllLeavesAGrantWithoutItsDenial(t *testing.T) {
 	catalog := applyCommand(t, newCatalogWithUser(t, version.NewestCluster, stored...), Command{RevokeAll: &struct{}{}, Caller: &Caller{CertificateStart: time.Unix(1e9, 0)}})
 	require.NotNil(t, catalog.GetUser("clerk"))
 	require.False(t, catalog.IsAllowed("clerk", Consume, "a"))
+}
+
+func TestACLTakesTheLongestTransactionalID(t *testing.T) {
+	t.Parallel()
+	acl := ACL{User: "clerk", Right: Produce, Resource: Resource{Type: TransactionalIDResource, Name: strings.Repeat("a", 512)}}
+	require.Nil(t, newCatalogWithUser(t, version.Cluster6).CheckACL(acl))
+	require.ErrorContains(t, newCatalogWithUser(t, version.Cluster5).CheckACL(acl), "needs cluster version 6")
 }

@@ -9,8 +9,11 @@ import (
 	"pacelog/internal/version"
 )
 
-// maxResourceNameBytes is the coordinators' limit on consumer group IDs and transactional IDs.
-const maxResourceNameBytes = 255
+// maxNameBytesByType holds the coordinators' limits on consumer group IDs and transactional IDs.
+var maxNameBytesByType = map[ResourceType]int{ConsumerGroupResource: 255, TransactionalIDResource: 512}
+
+// maxCluster5NameBytes is the longest name of an ACL that release 0.5.0 restores.
+const maxCluster5NameBytes = 255
 
 // ChangeACLs adds or removes typed ACLs atomically, with the semantics of Kafka's requests: a grant for an unknown name
 // registers that user, and the removal of an absent ACL is no error.
@@ -39,12 +42,14 @@ func (c *Catalog) CheckACL(acl ACL) *Error {
 		return newError(CodeInvalid, "the resource name is empty; only a prefix may be, and it then matches every name")
 	case !acl.Right.IsApplicable(resource.Type):
 		return newError(CodeInvalid, "right %.20q does not apply to the resource type %s; it is not one of %v", acl.Right, resource.Type, rightsByType[resource.Type])
-	case !hasTopicName && (len(resource.Name) > maxResourceNameBytes || strings.HasSuffix(resource.Name, "*")):
-		return newError(CodeInvalid, "%s name %.260q must have up to %d bytes; it takes no wildcard, so ask for a prefix", resource.Type, resource.Name, maxResourceNameBytes)
+	case !hasTopicName && (len(resource.Name) > maxNameBytesByType[resource.Type] || strings.HasSuffix(resource.Name, "*")):
+		return newError(CodeInvalid, "%s name %.260q must have up to %d bytes; it takes no wildcard, so ask for a prefix", resource.Type, resource.Name, maxNameBytesByType[resource.Type])
 	case hasTopicName && resource.Name != "" && !topicNamePattern.MatchString(resource.Name):
 		return newError(CodeInvalid, "topic name %.260q must be up to 249 ASCII letters, digits or any of . _ -; it takes no wildcard, so ask for a prefix", resource.Name)
 	case acl.User != "*" && ValidateUserName(strings.TrimSuffix(acl.User, "*")) != nil:
 		return ValidateUserName(strings.TrimSuffix(acl.User, "*"))
+	case len(resource.Name) > maxCluster5NameBytes:
+		return c.CheckClusterVersion(version.Cluster6, fmt.Sprintf("an ACL whose name has more than %d bytes", maxCluster5NameBytes))
 	case acl.NeedsCluster5():
 		return c.CheckClusterVersion(version.Cluster5, "an ACL other than a grant on a prefix of type any")
 	}
