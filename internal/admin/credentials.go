@@ -19,6 +19,9 @@ import (
 // checkCredentialPolicy adds the effect of policy to the plan and the request of a recovery, or the refusal to run without one.
 func checkCredentialPolicy(ctx context.Context, policy api.CredentialPolicy, plan *api.Recovery, request *node.RecoveryRequest) error {
 	caller := auth.GetPrincipal(ctx).GetCaller()
+	if caller != nil && caller.User == "" {
+		request.CertificateStart = caller.CertificateStart.Unix()
+	}
 	switch isRequired := request.Group == ids.MetadataGroup && caller != nil; {
 	case policy != "" && policy != api.KeepCredentials && policy != api.ResetCredentials:
 		return newError(controller.CodeInvalid, "credentials is %.40q, expected %s or %s", policy, api.KeepCredentials, api.ResetCredentials)

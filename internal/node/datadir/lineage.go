@@ -24,6 +24,9 @@ type Recovery struct {
 	Generation uint64 `json:"generation"`
 	// ResetCutoff, unless empty, demands a reset of the credentials, with this cutoff of the admin certificates.
 	ResetCutoff string `json:"reset_cutoff,omitempty"`
+	// CertificateStart is the NotBefore, in Unix seconds, of the admin certificate that has asked for the recovery. It is 0
+	// for any other caller, and before version.Cluster6.
+	CertificateStart int64 `json:"certificate_start,omitempty"`
 }
 
 // Lineage lists the recoveries of the metadata group, the oldest first. Only nodes with equal lineages work together.

@@ -134,6 +134,7 @@ type Access interface {
 // Metadata is implemented by metadata.Service.
 type Metadata interface {
 	GetCatalog() *controller.Catalog
+	IsCatalogCurrent() bool
 	IsCatalogFresh() bool
 	RecordRecovery(command *controller.RecordRecovery, timeout time.Duration, done func(error))
 }

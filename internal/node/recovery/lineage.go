@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/raft"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 )
 
 // A recovery of the metadata group has two phases. First, every participant stores the recovery's ID as prepared, and
@@ -19,6 +21,9 @@ import (
 // appends the ID to its lineage, which commits the recovery. A node that meets the longer lineage appends the ID too if
 // it has prepared it, and otherwise fences its data.
 const methodPrepareRecovery = "node.prepare-recovery"
+
+// catalogLoadTimeout bounds how long a starting node postpones a fence to learn its revocations.
+const catalogLoadTimeout = 5 * time.Second
 
 type prepareRequest struct {
 	ID     string   `json:"id"`
@@ -45,7 +50,11 @@ func (s *Service) extendLineage(request *Request, knownTerm uint64, done func(pr
 			return
 		}
 		generation := raft.GetGeneration(raft.GetRecoveredTerm(previousTerm))
-		s.Directory.StoreRecovery(datadir.Recovery{ID: id, Generation: generation, ResetCutoff: request.ResetCutoff}, func(err error) {
+		recovery := datadir.Recovery{ID: id, Generation: generation, ResetCutoff: request.ResetCutoff}
+		if s.Directory.GetClusterVersion() >= version.Cluster6 {
+			recovery.CertificateStart = request.CertificateStart
+		}
+		s.Directory.StoreRecovery(recovery, func(err error) {
 			if err != nil {
 				done(0, fmt.Errorf("store the recovery in the identity file: %w", err))
 				return
@@ -152,7 +161,9 @@ func (s *Service) FollowLineage(peer ids.Node, lineage datadir.Lineage) {
 	identity, last := s.Directory.GetIdentity(), lineage[len(lineage)-1]
 	next := lineage[len(identity.Lineage)]
 	if next != last || !slices.Contains(identity.PreparedRecoveries, next.ID) || raft.GetGeneration(s.getHighestTerm()) >= next.Generation {
-		s.Events.FenceIncarnation(lineage, fmt.Sprintf("node %d has a recovery of the metadata group from which this node was absent", peer))
+		if s.mayFenceFor(peer, next) {
+			s.Events.FenceIncarnation(lineage, fmt.Sprintf("node %d has a recovery of the metadata group from which this node was absent", peer))
+		}
 		return
 	}
 	s.Directory.StoreRecovery(next, func(err error) {
@@ -160,4 +171,21 @@ func (s *Service) FollowLineage(peer ids.Node, lineage datadir.Lineage) {
 			s.LogSummary.AddEvent("could not store a recovery of the metadata group", err.Error(), ids.MetadataGroup)
 		}
 	})
+}
+
+// mayFenceFor reports false for a recovery by an admin certificate that this node's catalog has revoked. A node that has
+// missed the revocation and starts alone cannot refuse that certificate, but it must not take the other nodes with it.
+func (s *Service) mayFenceFor(peer ids.Node, recovery datadir.Recovery) bool {
+	switch {
+	case recovery.CertificateStart == 0:
+		return true
+	case time.Unix(recovery.CertificateStart, 0).Before(s.Metadata.GetCatalog().Settings.AdminCertificateCutoff):
+		if s.refusedRecoveryID != recovery.ID {
+			s.refusedRecoveryID = recovery.ID
+			s.Logger.Error("refusing a recovery of the metadata group that a revoked admin certificate has made; to reset one side, "+
+				"stop all of its nodes, move their data directories aside, and start them with empty ones", "peer", peer)
+		}
+		return false
+	}
+	return s.Metadata.IsCatalogCurrent() || s.Now()-s.GetStartTime() >= catalogLoadTimeout
 }

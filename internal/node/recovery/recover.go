@@ -46,6 +46,8 @@ type Request struct {
 	Participants []ids.Node `json:"participants,omitempty"`
 	// ResetCutoff, for the metadata group, becomes that of the datadir.Recovery.
 	ResetCutoff string `json:"reset_cutoff,omitempty"`
+	// CertificateStart does too, from version.Cluster6 on.
+	CertificateStart int64 `json:"certificate_start,omitempty"`
 	// StartsEmpty restarts a group of which no copy is left.
 	StartsEmpty bool `json:"starts_empty,omitempty"`
 	// KeptBatches are those of the replica's replica.History.UnprovenBatches that stay in the log.

@@ -17,6 +17,8 @@ type Service struct {
 	*process.Context
 	Dependencies
 
+	refusedRecoveryID string // the last that mayFenceFor has logged
+
 	isQuarantineListed bool
 	isQuarantineEmpty  bool
 	recoveringGroups   []ids.Group
