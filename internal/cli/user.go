@@ -91,7 +91,7 @@ func newUserImportCommand() *cobra.Command {
 		Short: "Create many users, or replace their passwords",
 		Long: `Create many users, or replace their passwords. FILE, or - for standard input, has one user per line:
 CSV that starts with the header name,password, or JSON Lines with those fields. The whole file is checked
-before any user is stored, and repeating an import is safe. A repeated header is skipped. A total, or a
+before any user is stored, and repeating an import is safe. A repeated header is skipped. Any other header, a total, or a
 placeholder such as #N/A for a password, is an error.`,
 		Example: "  pacelog user import trucks.csv",
 	}, func(s *session, arguments []string) error {
