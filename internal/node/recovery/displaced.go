@@ -133,7 +133,7 @@ func listUnsyncedBatches(g *group.Group) (batches []segment.Batch) {
 }
 
 // saveRecentRecords durably writes batches, and the parts of source that refer to WAL files, below directory. It blocks.
-// quarantined is nil for a current replica. Otherwise its ranges are written too, and damaged parts are skipped.
+// quarantined is nil for a current replica. Otherwise its ranges are written too, and damaged blocks are skipped.
 func (s *Service) saveRecentRecords(source *segment.Store, batches []segment.Batch, directory string, quarantined *quarantinedRanges) (vfs.Usage, error) {
 	if err := makeDisplacedDirectory(s.FS, directory); err != nil {
 		return vfs.Usage{}, err
@@ -148,7 +148,7 @@ func (s *Service) saveRecentRecords(source *segment.Store, batches []segment.Bat
 		return err
 	}
 	err = write(s.Limits.Segments.EncodeBlocks(batches, true))
-	for remaining := (segment.Range{End: math.MaxInt64}); err == nil; {
+	for remaining, maxBytes := (segment.Range{End: math.MaxInt64}), fillChunkBytes; err == nil; {
 		part, isFound := source.FindPart(remaining)
 		if !isFound {
 			break
@@ -156,13 +156,19 @@ func (s *Service) saveRecentRecords(source *segment.Store, batches []segment.Bat
 		if remaining.Start = part.End; source.GetReferences(part.Range).RawBytes == 0 && !quarantined.overlapsRange(part.Range) {
 			continue
 		}
-		blocks, usage, readErr := source.ReadBlocks(part.Range, fillChunkBytes)
+		damageCount := source.GetCoverage().DamageCount
+		blocks, usage, readErr := source.ReadBlocks(part.Range, maxBytes)
 		source.RaiseAppendTimes(blocks)
 		total.Add(usage)
 		if quarantined != nil && (errors.Is(readErr, vfs.ErrDamaged) || errors.Is(readErr, fs.ErrNotExist)) {
+			if source.GetCoverage().DamageCount > damageCount { // the store has dropped the damaged range
+				remaining.Start = part.Start
+			} else if maxBytes > 1 { // the error may be that of a later offset
+				remaining.Start, maxBytes = part.Start, 1
+			}
 			continue
 		}
-		if err = readErr; err == nil {
+		if err, maxBytes = readErr, fillChunkBytes; err == nil {
 			remaining.Start, err = blocks[len(blocks)-1].End, write(blocks)
 		}
 	}
