@@ -190,7 +190,7 @@ func (p *partition) sweep() {
 			p.retryBlockedRequests(e) // see abortIfTopicWasReplaced
 		}
 		// The cluster's time may have become known after the load. A held commit must not time out.
-		if e.isOngoing() && !p.isHoldingCommits() && (now >= e.deadline || e.isInherited(p) && p.getAge(e.ongoing.startTime) >= e.timeout) {
+		if e.isOngoing() && (now >= e.deadline || e.isInherited(p) && p.getAge(e.ongoing.startTime) >= e.timeout) && !p.isHoldingCommits() {
 			p.abortEntry(e)
 		}
 		if e.completionTime != 0 && now >= e.completionTime+completionDelay {
