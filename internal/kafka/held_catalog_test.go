@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -65,6 +66,18 @@ func (l laggingTransactions) FindCoordinatorGroup(string) ids.Group {
 func (l laggingTransactions) AddGroups(request transactions.AddRequest, done func(error)) {
 	if slices.ContainsFunc(request.Groups, l.node.isSealed) {
 		done(transactions.ErrLoading)
+	} else {
+		done(nil)
+	}
+}
+
+func (l laggingTransactions) AbortTransaction(id ids.Group, _ transactions.Producer, done func(error)) {
+	l.node.DeleteRecords(id, 0, 0, done)
+}
+
+func (n *laggingNode) DeleteRecords(id ids.Group, _ int64, _ time.Duration, done func(error)) {
+	if n.isSealed(id) {
+		done(node.ErrUnknownGroup)
 	} else {
 		done(nil)
 	}
@@ -179,12 +192,40 @@ func buildCatalogRequests(id [16]byte, partition int32) []kmsg.Request {
 		&kmsg.OffsetFetchRequest{Version: 8, Groups: []kmsg.OffsetFetchRequestGroup{{Group: testGroup}}},
 		&kmsg.FindCoordinatorRequest{Version: 3, CoordinatorType: coordinatorTypeTransaction, CoordinatorKey: "billing"},
 		&kmsg.AddPartitionsToTxnRequest{Version: 3, TransactionalID: "billing", Topics: []kmsg.AddPartitionsToTxnRequestTopic{{Topic: name, Partitions: partitions}}},
+		&kmsg.WriteTxnMarkersRequest{Markers: []kmsg.WriteTxnMarkersRequestMarker{{Topics: []kmsg.WriteTxnMarkersRequestMarkerTopic{{Topic: name, Partitions: partitions}}}}},
+		&kmsg.DeleteRecordsRequest{Version: 2, Topics: []kmsg.DeleteRecordsRequestTopic{{Topic: name, Partitions: []kmsg.DeleteRecordsRequestTopicPartition{{Partition: partition}}}}},
+		&kmsg.IncrementalAlterConfigsRequest{ValidateOnly: true, Resources: []kmsg.IncrementalAlterConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: name}}},
+		&kmsg.AlterConfigsRequest{ValidateOnly: true, Resources: []kmsg.AlterConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: name}}},
+		&kmsg.CreateTopicsRequest{Version: 4, ValidateOnly: true, Topics: []kmsg.CreateTopicsRequestTopic{{Topic: name, NumPartitions: 1, ReplicationFactor: 3}}},
+		&kmsg.DescribeClientQuotasRequest{}, &kmsg.DescribeUserSCRAMCredentialsRequest{}, &kmsg.UpdateFeaturesRequest{},
 		// The remaining requests change something.
 		&kmsg.ConsumerGroupHeartbeatRequest{Version: 1, Group: "members", MemberID: "member", SubscribedTopicNames: []string{"other"}},
 		&kmsg.OffsetCommitRequest{Version: 8, Group: testGroup, Generation: -1, Topics: commitTopics},
 		&kmsg.OffsetCommitRequest{Version: 10, Group: testGroup, Generation: -1, Topics: commitTopics},
 		&kmsg.OffsetDeleteRequest{Group: testGroup, Topics: []kmsg.OffsetDeleteRequestTopic{{Topic: name, Partitions: []kmsg.OffsetDeleteRequestTopicPartition{{Partition: partition}}}}},
 		newProduce(11, name, partition, buildBatch(10)), produceByID,
+	}
+}
+
+// A new request must be added to buildCatalogRequests, or here with its reason.
+func TestEveryRequestIsTestedWithAnOldCatalog(t *testing.T) {
+	keys := []kmsg.Key{
+		// These describe the node or the connection, and clients take no absence in them for final.
+		kmsg.ApiVersions, kmsg.DescribeCluster, kmsg.DescribeLogDirs, kmsg.AlterReplicaLogDirs, kmsg.SASLHandshake, kmsg.SASLAuthenticate,
+		// A coordinator answers these from its own log.
+		kmsg.JoinGroup, kmsg.SyncGroup, kmsg.Heartbeat, kmsg.LeaveGroup, kmsg.DescribeGroups, kmsg.ListGroups, kmsg.DeleteGroups, kmsg.ConsumerGroupDescribe,
+		kmsg.InitProducerID, kmsg.AddOffsetsToTxn, kmsg.EndTxn, kmsg.DescribeTransactions, kmsg.ListTransactions,
+		// It resolves its partitions with the code of OffsetCommit, and fakeNode has no transactions.
+		kmsg.TxnOffsetCommit,
+		// These wait for a confirmed catalog, or the metadata leader decides them.
+		kmsg.DeleteTopics, kmsg.AlterPartitionAssignments, kmsg.AlterClientQuotas, kmsg.AlterUserSCRAMCredentials,
+		kmsg.CreateACLs, kmsg.DeleteACLs, kmsg.DescribeACLs, kmsg.DescribeQuorum,
+	}
+	for _, request := range buildCatalogRequests([16]byte{}, 0) {
+		keys = append(keys, kmsg.Key(request.Key()))
+	}
+	for key := range listAPIs() {
+		require.Contains(t, keys, kmsg.Key(key), kmsg.NameForKey(key))
 	}
 }
 
@@ -230,6 +271,10 @@ func TestOldCatalogGivesTheCurrentAnswerOrARetriableError(t *testing.T) {
 			committer := h.newConsumer()
 			commit := committer.newCommit(40)
 			commit.Generation, commit.Topics[0].Partitions[0].Partition = -1, 2
+			requireCode(t, nil, exchange[*kmsg.OffsetCommitResponse](committer.client, commit).Topics[0].Partitions[0].ErrorCode)
+			// Without an offset, a tick could drop the consumer group between two requests.
+			h.createTopic("unchanged", 3, nil)
+			commit.Topics[0].Topic = "unchanged"
 			requireCode(t, nil, exchange[*kmsg.OffsetCommitResponse](committer.client, commit).Topics[0].Partitions[0].ErrorCode)
 			topic := h.node.GetCatalog().Topics[testTopic]
 			change.prepare(h)

@@ -156,3 +156,38 @@ func TestDelayedHeartbeatReleasesNoPartition(t *testing.T) {
 	requireCode(t, nil, first.exchangeHeartbeat())
 	third.waitForPartitions(1)
 }
+
+func TestConsumerGroupsJoinAndCommitOnFullDisks(t *testing.T) {
+	t.Parallel()
+	for _, usesConsumerProtocol := range []bool{false, true} {
+		h := startHarness(t)
+		h.node.setAppendHandler(func(request *node.AppendRequest) {
+			if request.UsesDiskReserve {
+				h.node.commit(request)
+			} else {
+				request.Done(node.AppendResult{Err: node.ErrDiskFull})
+			}
+		})
+		c := h.newProtocolConsumer("member")
+		if usesConsumerProtocol {
+			c.waitForPartitions(3)
+		} else {
+			c.joinWithTestTopic()
+		}
+		requireCode(t, nil, c.commit(7))
+		c.requireOffset(7)
+	}
+}
+
+func TestJoinThatRunsAfterItsRetryFencesNoMember(t *testing.T) {
+	h := startHarness(t)
+	first, second := h.newProtocolConsumer("first"), h.newProtocolConsumer("second")
+	join := first.newHeartbeat()
+	first.waitForPartitions(3)
+	for second.generation <= first.generation {
+		requireCode(t, nil, second.exchangeHeartbeat())
+	}
+	require.Greater(t, exchange[*kmsg.ConsumerGroupHeartbeatResponse](first.client, join).MemberEpoch, first.generation)
+	first.owned = nil
+	requireCode(t, nil, first.exchangeHeartbeat())
+}

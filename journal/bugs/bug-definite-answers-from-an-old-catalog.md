@@ -31,4 +31,6 @@ Without a metadata leader it gets `NOT_LEADER_OR_FOLLOWER` at once. ElectLeaders
 
 **Left.** Without a metadata leader, three answers still come from the local catalog, so that clients of existing topics can start: the list of all topics, an existing topic's settings, and `get` if every missing node has stopped.
 
-**Tests.** `TestOldCatalogGivesTheCurrentAnswerOrARetriableError` sends 23 requests after each of 11 changes, to a node whose catalog is held back, with and without failing confirmations. Each answer must equal that of a current node, or be retriable.
+**Tests.** `TestOldCatalogGivesTheCurrentAnswerOrARetriableError` sends 31 requests after each of 11 changes, to a node whose catalog is held back, with and without failing confirmations. Each answer must equal that of a current node, or be retriable.
+`TestEveryRequestIsTestedWithAnOldCatalog` makes a new kind of request join it, and `TestOldCatalogRefusesNoRequestForGood` does the same for the seven HTTP routes of a topic.
+The first version failed now and then: its OffsetDelete removed the consumer group's only offset, so a tick could drop the group between the two answers.

@@ -151,7 +151,11 @@ func (c *consumerMembership) handleHeartbeat(
 		m.repeatedGrantCount++
 	} else {
 		m.repeatedGrantCount = 0
-		c.reconcileMember(m, request.MemberEpoch, owned, request.MemberEpoch == joinEpoch)
+		knownEpoch := request.MemberEpoch
+		if knownEpoch == joinEpoch { // It may run after its own retry, whose epoch the member then has.
+			knownEpoch = max(m.Epoch, joinEpoch)
+		}
+		c.reconcileMember(m, knownEpoch, owned, request.MemberEpoch == joinEpoch)
 	}
 
 	response := &kmsg.ConsumerGroupHeartbeatResponse{

@@ -156,7 +156,7 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	if transaction != nil {
 		codes = g.writeTransactional(transaction, offsets, records)
 	} else {
-		codes = g.write(records, func(code int16) {
+		codes = g.writeWithReserve(records, commitReserveBytes, func(code int16) {
 			if code == 0 {
 				for index, key := range keys {
 					g.setOffsetIfNewer(key, offsets[key], records[index].Offset)

@@ -37,6 +37,7 @@ type offsetsPartition struct {
 	isLoaded     bool
 	groups       map[string]*group
 	usedBytes    int
+	diskReserve  reserveAllowance
 	knownLogEnd  int64 // the log is at least this long
 	transactions openTransactions
 	sweepTime    time.Time // when the latest sweep began
@@ -163,6 +164,11 @@ func (p *offsetsPartition) load() {
 // first, finish runs with the mutex held, in the order of the writes, and with code 0 if they committed.
 // Each record then has only its Offset, and the channel receives the same code.
 func (g *group) write(records []batch.Record, finish func(code int16)) <-chan int16 {
+	return g.writeWithReserve(records, reserveBurstBytes, finish)
+}
+
+// writeWithReserve is write, which on a full disk succeeds only if less than reserveLimitBytes of the allowance are used.
+func (g *group) writeWithReserve(records []batch.Record, reserveLimitBytes int, finish func(code int16)) <-chan int16 {
 	p := g.partition
 	now := time.Now().UnixMilli()
 	for index := range records {
@@ -172,9 +178,11 @@ func (g *group) write(records []batch.Record, finish func(code int16)) <-chan in
 	previousWrite, thisWrite := p.lastWrite, make(chan struct{})
 	p.lastWrite = thisWrite
 	g.pendingWriteCount++
+	encoded := batch.Build(records)
 	p.node.Append(&node.AppendRequest{
-		Group: p.logGroup, Batch: batch.Build(records), RequiredTerm: p.term, Timeout: appendTimeout,
-		Done: func(result node.AppendResult) { results <- result },
+		Group: p.logGroup, Batch: encoded, RequiredTerm: p.term, Timeout: appendTimeout,
+		UsesDiskReserve: p.diskReserve.takeBytes(time.Now(), len(encoded), reserveLimitBytes),
+		Done:            func(result node.AppendResult) { results <- result },
 	})
 	clear(records) // no memory budget covers the keys and values while earlier writes are pending
 	go func() {

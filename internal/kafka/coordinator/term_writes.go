@@ -39,7 +39,7 @@ func (p *offsetsPartition) settleEarlierWrites() error {
 	// Entries commit in order. The barrier is a tombstone for the empty ID, which no consumer group has.
 	barrier := batch.Build([]batch.Record{{Key: encodeGroupKey(""), Timestamp: time.Now().UnixMilli()}})
 	result, err := node.Await(p.ctx, func(done func(node.AppendResult)) {
-		p.node.Append(&node.AppendRequest{Group: p.logGroup, Batch: barrier, RequiredTerm: p.term, Timeout: appendTimeout, Done: done})
+		p.node.Append(&node.AppendRequest{Group: p.logGroup, Batch: barrier, RequiredTerm: p.term, Timeout: appendTimeout, UsesDiskReserve: true, Done: done})
 	})
 	if err = errors.Join(err, result.Err); err == nil {
 		p.hasUnknownOutcome.Store(false)
