@@ -12,6 +12,9 @@
 
 A committed transaction that follows a lost marker now stays visible too, because its marker names its first offset: `TestLostMarkerDoesNotHideTheNextCommittedTransaction`.
 
+**A wrong guess.** The third fix assumed that a next transaction begins only after all markers. The coordinator accepts it earlier, and only the groups wait. `get` then missed an acknowledged commit, which the next tester found.
+The new answer now also requires that no marker is pending: `TestCommitWithPendingMarkersIsAPlainCommitAlthoughTheNextTransactionHasBegun`.
+
 ## Rejected
 
 - Treating every fill below the purge point as stale. The operator could then only give up intact records, or accept aborted ones.

@@ -26,8 +26,8 @@ const (
 	outcomeOngoing outcome = iota
 	outcomeCommit
 	outcomeAbort
-	// outcomeCommitBeforeNext is outcomeCommit once the producer's next transaction has begun. Every group has then had
-	// the marker, so only one that a recovery has deprived of it still asks.
+	// outcomeCommitBeforeNext is outcomeCommit once the producer's next transaction has begun and every group has had
+	// the marker. Only a group that has lost it in a recovery then still has the transaction open.
 	outcomeCommitBeforeNext
 )
 
@@ -141,7 +141,20 @@ func (s *Service) AwaitCommitMarker(id ids.Group, producerID, offset int64, time
 	})
 }
 
-// serveOutcome runs on the coordinator. A transaction that it no longer knows has had its markers, or is lost.
+// getOutcome takes a transaction that s no longer knows for aborted: it has had its markers, or is lost.
+func (s *state) getOutcome(asked replica.Transaction) outcome {
+	switch {
+	case asked == s.ongoing.Transaction:
+		return outcomeOngoing
+	case asked != s.ended.Transaction || !s.isCommit:
+		return outcomeAbort
+	case s.isOngoing() && !s.hasPendingMarkers():
+		return outcomeCommitBeforeNext
+	}
+	return outcomeCommit
+}
+
+// serveOutcome runs on the coordinator.
 func (s *Service) serveOutcome(payload []byte, reply func([]byte)) {
 	r := wire.Reader{Buffer: payload}
 	asked, forcesAbort := replica.DecodeTransaction(&r), r.GetBool()
@@ -157,16 +170,7 @@ func (s *Service) serveOutcome(payload []byte, reply func([]byte)) {
 				e.forcedSerial = asked.Serial
 				p.abortEntry(e) // No marker is pending, because a group has opened the transaction.
 			}
-			switch {
-			case asked == e.ongoing.Transaction:
-				result = outcomeOngoing
-			case asked == e.ended.Transaction && e.isCommit && e.isOngoing():
-				result = outcomeCommitBeforeNext
-			case asked == e.ended.Transaction && e.isCommit:
-				result = outcomeCommit
-			default:
-				result = outcomeAbort
-			}
+			result = e.getOutcome(asked)
 			return false, nil
 		},
 		done: func(err error) {

@@ -172,3 +172,14 @@ func TestGroupsOfATransactionAreBounded(t *testing.T) {
 	require.False(t, s.isOngoing())
 	require.NoError(t, s.reload(s.addGroups(s, "id", s.producer, groups[1:])))
 }
+
+// A reader waits for the marker of outcomeCommit, and no group can have records of the next transaction before it.
+func TestCommitWithPendingMarkersIsAPlainCommitAlthoughTheNextTransactionHasBegun(t *testing.T) {
+	t.Parallel()
+	first := replica.Transaction{ID: "id", Serial: 1}
+	s := state{ended: transaction{Transaction: first, groups: []ids.Group{2}}, isCommit: true}
+	s.ongoing.Transaction = replica.Transaction{ID: "id", Serial: 2}
+	require.Equal(t, outcomeCommit, s.getOutcome(first))
+	s.ended.groups = nil
+	require.Equal(t, outcomeCommitBeforeNext, s.getOutcome(first))
+}
