@@ -69,6 +69,9 @@ func (p *Principal) IsDenied(right Right, resourceType controller.ResourceType, 
 	return p.getCatalog != nil && p.getCatalog().IsDenied(p.Name, right, resourceType, name)
 }
 
+// HasDenial reports whether any denial applies to the principal.
+func (p *Principal) HasDenial() bool { return p.getCatalog != nil && p.getCatalog().HasDenial(p.Name) }
+
 // IsListed reports whether the principal sees a resource in a listing of the whole cluster. Nobody sees a hidden topic.
 func (p *Principal) IsListed(resourceType controller.ResourceType, name string) bool {
 	isHidden := resourceType == controller.TopicResource && controller.IsHiddenName(name)

@@ -115,7 +115,7 @@ func (a *Authenticator) notifyIfRevoked(entry *watch) {
 
 // Run notifies the watches until ctx ends. The channel of watchChanges must close when the catalog changes.
 func (a *Authenticator) Run(ctx context.Context, watchChanges func() (uint64, <-chan struct{})) {
-	reloads := time.NewTicker(reloadInterval)
+	reloads := time.NewTicker(reloadInterval / 2)
 	defer reloads.Stop()
 	var checked trustState
 	for {

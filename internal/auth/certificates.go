@@ -17,6 +17,9 @@ import (
 // reloadInterval is the least time between two reads of a certificate directory.
 const reloadInterval = time.Second
 
+// rewriteDelay precedes the second read that confirms the removal of all client authorities.
+const rewriteDelay = 100 * time.Millisecond
+
 // Certificates is a node's certificate, key and trusted authorities. Handshakes use the files' current
 // content. A change ends the logins of a removed authority, but no connection between nodes.
 type Certificates struct {
@@ -131,6 +134,10 @@ func (c *Certificates) refreshMaterial() *keyMaterial {
 
 func (c *Certificates) reloadMaterial() {
 	material, err := loadNodeMaterial(c.directory)
+	if err == nil && len(material.clientRoots) == 0 && len(c.current.Load().clientRoots) > 0 {
+		time.Sleep(rewriteDelay) // A file is empty for a moment while it is overwritten.
+		material, err = loadNodeMaterial(c.directory)
+	}
 	if err != nil {
 		if err.Error() != c.lastFailure {
 			c.logger.Warn("cannot reload certificates; the previous ones stay in use", "error", err)
@@ -155,7 +162,7 @@ func loadNodeMaterial(directory string) (*keyMaterial, error) {
 	clusterRoots, err := loadCertificateFile(filepath.Join(directory, authorityFile))
 	var clientRoots []*x509.Certificate
 	if path := filepath.Join(directory, clientAuthorityFile); err == nil && !isMissing(path) {
-		clientRoots, err = loadCertificateFile(path)
+		clientRoots, err = loadOptionalCertificates(path)
 	}
 	if err != nil {
 		return nil, err

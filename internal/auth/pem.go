@@ -68,6 +68,17 @@ func loadCertificateFile(path string) (certificates []*x509.Certificate, _ error
 	return certificates, nil
 }
 
+// loadOptionalCertificates is loadCertificateFile, except that a file with only blank lines and comments has none.
+func loadOptionalCertificates(path string) ([]*x509.Certificate, error) {
+	content, err := readTextFile(path)
+	for line := range bytes.Lines(content) {
+		if line = bytes.TrimSpace(line); len(line) > 0 && line[0] != '#' {
+			return loadCertificateFile(path)
+		}
+	}
+	return nil, err
+}
+
 func newCertificatePool(certificates []*x509.Certificate) *x509.CertPool {
 	pool := x509.NewCertPool()
 	for _, certificate := range certificates {

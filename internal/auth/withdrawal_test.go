@@ -75,6 +75,17 @@ func TestWithdrawnKeyEndsItsLoginsEvenIfNoKeyRemains(t *testing.T) {
 
 func TestRemovedAuthorityEndsTheLoginOfAnOpenConnection(t *testing.T) {
 	t.Parallel()
+	checkAuthorityRemoval(t, authtest.NewClientAuthority(t).Install)
+}
+
+func TestEmptiedAuthorityFileEndsTheLoginOfAnOpenConnection(t *testing.T) {
+	t.Parallel()
+	checkAuthorityRemoval(t, func(directory string) {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "client-ca.crt"), []byte("# none\r\n\r\n"), 0o600))
+	})
+}
+
+func checkAuthorityRemoval(t *testing.T, removeAuthority func(nodeDirectory string)) {
 	directory := createCertificates(t)
 	authority, nodeDirectory := authtest.NewClientAuthority(t), auth.GetNodeDirectory(directory, 1)
 	authority.Install(nodeDirectory)
@@ -91,7 +102,7 @@ func TestRemovedAuthorityEndsTheLoginOfAnOpenConnection(t *testing.T) {
 	closed := make(chan struct{})
 	authenticator.WatchRevocation(principal, func() { close(closed) })
 
-	authtest.NewClientAuthority(t).Install(nodeDirectory)
+	removeAuthority(nodeDirectory)
 	select {
 	case <-closed:
 	case <-time.After(time.Minute):

@@ -74,25 +74,30 @@ func newACLChangeCommand(command *cobra.Command, verb string, change func(*api.C
 }
 
 // changeACLParts calls change with acl or, if no ACL of the type any can have its right, with one ACL for each type that
-// has it. An absent part is an error only if all are.
+// has it. An absent part is an error only if all are. An unknown outcome, which one unreachable node causes for every
+// revocation, does not keep the later parts from their change.
 func changeACLParts(acl api.ACL, change func(api.ACL) error) (absence error) {
 	parts := acl.ListTypedParts()
 	if acl.Right.IsApplicable(acl.GetResource().Type) || len(parts) == 0 {
 		return change(acl)
 	}
 	hasChanged := false
+	var unconfirmed error
 	for _, part := range parts {
 		err := change(part)
-		if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal && refusal.Code == string(controller.CodeNotFound) {
-			absence = err
-		} else if err != nil {
-			return fmt.Errorf("%s: %w", part.Resource, err)
-		} else {
+		switch refusal, isRefusal := errors.AsType[*api.Error](err); {
+		case err == nil:
 			hasChanged = true
+		case isRefusal && refusal.Code == string(controller.CodeNotFound):
+			absence = err
+		case isRefusal && refusal.Code == api.CodeOutcomeUnknown:
+			unconfirmed = err
+		default:
+			return fmt.Errorf("%s: %w", part.Resource, err)
 		}
 	}
-	if hasChanged {
-		return nil
+	if hasChanged || unconfirmed != nil {
+		return unconfirmed
 	}
 	return absence
 }

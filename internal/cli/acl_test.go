@@ -32,3 +32,12 @@ func TestRemovalOnEverythingFailsOnlyIfNoPartExists(t *testing.T) {
 		require.Equal(t, isFound, err == nil)
 	}
 }
+
+func TestUnconfirmedPartOfAnACLDoesNotStopTheOthers(t *testing.T) {
+	partCount, unconfirmed := 0, &api.Error{Code: api.CodeOutcomeUnknown}
+	require.ErrorIs(t, changeACLParts(api.ACL{User: "*", Right: controller.Describe}, func(api.ACL) error {
+		partCount++
+		return unconfirmed
+	}), unconfirmed)
+	require.Equal(t, 4, partCount)
+}

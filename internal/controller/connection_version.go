@@ -26,6 +26,7 @@ type ConnectionVersion struct {
 type ownCommand struct {
 	entities               entitySet
 	startOffset, endOffset int64
+	markerCount            int64 // of Command.buildRemovalMarkers
 }
 
 // NewConnectionVersion takes the version of the local catalog at a time when no request can have been sent yet.
@@ -36,7 +37,7 @@ func (v *ConnectionVersion) RecordCommand(command *Command, expected Version, en
 	if v == nil || !command.MayChangeAccess() {
 		return
 	}
-	own := ownCommand{newEntitySet(command.listEntities()), expected.Offset, endOffset}
+	own := ownCommand{newEntitySet(command.listEntities()), expected.Offset, endOffset, int64(len(command.buildRemovalMarkers()))}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.ownCommands = slices.Insert(v.ownCommands, v.findCommandAfter(endOffset), own)
@@ -51,7 +52,11 @@ func (v *ConnectionVersion) findCommandAfter(offset int64) int {
 func (v *ConnectionVersion) isOwnChange(change entityChange) bool {
 	// The metadata leader runs one command at a time, so no other own command can hold the record.
 	index := v.findCommandAfter(change.offset)
-	return index < len(v.ownCommands) && v.ownCommands[index].startOffset <= change.offset && v.ownCommands[index].entities.hasOverlap(change.entity)
+	if index == len(v.ownCommands) {
+		return false
+	}
+	own := &v.ownCommands[index]
+	return own.startOffset <= change.offset && own.entities.hasOverlap(change.entity) || change.offset >= own.endOffset-own.markerCount
 }
 
 // CheckCommand refuses a command that could undo another connection's change in catalog, which is at least as new as
@@ -60,19 +65,20 @@ func (v *ConnectionVersion) CheckCommand(catalog *Catalog, current Version, comm
 	if v == nil || command.ValidateOnly {
 		return nil
 	}
-	extended, overwritten := command.listWidenedEntities()
-	if len(extended)+len(overwritten) == 0 {
+	widened := command.listWidenedEntities()
+	if len(widened.granted)+len(widened.logins)+len(widened.undenied) == 0 {
 		return nil
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	extendedSet, overwrittenSet := newEntitySet(extended), newEntitySet(overwritten)
+	granted, logins, undenied := newEntitySet(widened.granted), newEntitySet(widened.logins), newEntitySet(widened.undenied)
 	isOutdated := !v.start.IsInLogOf(current) || v.start.Offset < catalog.changeLog.startOffset
 	isOnlyOwn := !isOutdated
 	for _, change := range catalog.changeLog.listChangesFrom(v.start.Offset) {
 		if isUserEntity(change.entity) && !v.isOwnChange(change) {
 			isOnlyOwn = false
-			isOutdated = isOutdated || overwrittenSet.hasOverlap(change.entity) || change.isDeletion && extendedSet.hasOverlap(change.entity)
+			isOutdated = isOutdated || change.isDeletion && granted.hasOverlap(change.entity) ||
+				(change.isDeletion || !change.isACL) && logins.hasOverlap(change.entity) || undenied.hasOverlap(change.entity)
 		}
 	}
 	if isOnlyOwn {
@@ -85,15 +91,20 @@ func (v *ConnectionVersion) CheckCommand(catalog *Catalog, current Version, comm
 	return nil
 }
 
-// listWidenedEntities returns the users to whom the command may give access. For those in extended, it can only undo a
-// deletion. For those in overwritten, it replaces a password or removes a denial, and so can undo any change.
-func (c *Command) listWidenedEntities() (extended, overwritten []string) {
+// widenedEntities are those to which a command may give access, by the changes that it can undo.
+type widenedEntities struct {
+	granted  []string // a deletion
+	logins   []string // a deletion, or a change of the password
+	undenied []string // any change
+}
+
+func (c *Command) listWidenedEntities() (widened widenedEntities) {
 	addACLs := func(isRemoval bool, acls ...ACL) {
 		for _, acl := range acls {
 			if isRemoval && acl.IsDenied {
-				overwritten = append(overwritten, getUserEntity(acl.User))
+				widened.undenied = append(widened.undenied, getUserEntity(acl.User))
 			} else if !isRemoval && !acl.IsDenied {
-				extended = append(extended, getUserEntity(acl.User))
+				widened.granted = append(widened.granted, acl.listEntities()...)
 			}
 		}
 	}
@@ -105,9 +116,11 @@ func (c *Command) listWidenedEntities() (extended, overwritten []string) {
 	case c.RemoveACL != nil:
 		addACLs(true, *c.RemoveACL)
 	case c.PutUsers != nil && (c.PutUsers.Mode == PutCreate || c.PutUsers.Mode == PutRegister):
-		extended = c.listEntities()
-	case c.PutUsers != nil || c.AlterCredentials != nil || c.RevokeAll != nil:
-		overwritten = c.listEntities()
+		widened.granted = c.listEntities()
+	case c.PutUsers != nil || c.AlterCredentials != nil:
+		widened.logins = c.listEntities()
+	case c.RevokeAll != nil: // It gives no access, but must not follow its own repetition. Only allUsersEntity overlaps this name.
+		widened.granted = []string{getUserEntity(allUsersMarker)}
 	}
-	return extended, overwritten
+	return widened
 }

@@ -23,18 +23,20 @@ func TestConnectionCannotUndoARevocationOfAnother(t *testing.T) {
 	t.Parallel()
 	grant, denial := ACL{User: "clerk", Right: Consume}, ACL{User: "clerk", Right: Consume, IsDenied: true}
 	commands := map[string]Command{
-		"grant":          {ChangeACLs: &ChangeACLs{ACLs: []ACL{grant}}},
-		"repeated grant": {AddACL: &ACL{User: "clerk", Right: Produce}},
-		"absent removal": {RemoveACL: &grant},
-		"filter":         {ChangeACLs: &ChangeACLs{IsRemoval: true, FilteredUsers: []string{"clerk"}}},
-		"filter of all":  {ChangeACLs: &ChangeACLs{IsRemoval: true, FiltersAllUsers: true}},
-		"denial":         {AddACL: &denial},
-		"denial removal": {RemoveACL: &denial},
-		"password":       {AlterCredentials: &AlterCredentials{Name: "clerk", SHA256: &newTestUsers(t, 1)[0].SHA256}},
-		"registration":   {PutUsers: &PutUsers{Mode: PutRegister, Users: []User{{Name: "clerk"}}}},
-		"revocation":     {DeleteUser: &DeleteUser{Name: "clerk"}},
-		"other user":     {DeleteUser: &DeleteUser{Name: "other"}},
-		"revoke-all":     {RevokeAll: &struct{}{}, Caller: &Caller{CertificateStart: time.Unix(1e9, 0)}},
+		"grant":                  {ChangeACLs: &ChangeACLs{ACLs: []ACL{grant}}},
+		"repeated grant":         {AddACL: &ACL{User: "clerk", Right: Produce}},
+		"absent removal":         {RemoveACL: &grant},
+		"filter":                 {ChangeACLs: &ChangeACLs{IsRemoval: true, FilteredUsers: []string{"clerk"}}},
+		"filter of all":          {ChangeACLs: &ChangeACLs{IsRemoval: true, FiltersAllUsers: true}},
+		"filter of its name":     {ChangeACLs: &ChangeACLs{IsRemoval: true, FilteredNames: []string{"", "other"}}},
+		"filter of another name": {ChangeACLs: &ChangeACLs{IsRemoval: true, FilteredNames: []string{"other"}}},
+		"denial":                 {AddACL: &denial},
+		"denial removal":         {RemoveACL: &denial},
+		"password":               {AlterCredentials: &AlterCredentials{Name: "clerk", SHA256: &newTestUsers(t, 1)[0].SHA256}},
+		"registration":           {PutUsers: &PutUsers{Mode: PutRegister, Users: []User{{Name: "clerk"}}}},
+		"revocation":             {DeleteUser: &DeleteUser{Name: "clerk"}},
+		"other user":             {DeleteUser: &DeleteUser{Name: "other"}},
+		"revoke-all":             {RevokeAll: &struct{}{}, Caller: &Caller{CertificateStart: time.Unix(1e9, 0)}},
 	}
 	for _, test := range []struct {
 		earlier, delayed string
@@ -42,9 +44,10 @@ func TestConnectionCannotUndoARevocationOfAnother(t *testing.T) {
 	}{
 		{"absent removal", "grant", false}, {"filter", "grant", false}, {"filter of all", "grant", false}, {"revocation", "grant", false},
 		{"revoke-all", "grant", false}, {"revocation", "registration", false}, {"revocation", "password", false}, {"password", "password", false},
-		{"denial", "denial removal", false}, {"registration", "revoke-all", false},
+		{"denial", "denial removal", false}, {"revoke-all", "revoke-all", false},
+		{"filter of its name", "grant", false}, {"filter of its name", "password", true}, {"filter of another name", "grant", true}, {"grant", "password", true},
 		{"grant", "grant", true}, {"repeated grant", "grant", true}, {"password", "grant", true}, {"other user", "password", true},
-		{"grant", "revocation", true}, {"revocation", "denial", true}, {"grant", "filter of all", true},
+		{"grant", "revoke-all", true}, {"grant", "revocation", true}, {"revocation", "denial", true}, {"grant", "filter of all", true},
 	} {
 		for _, isOwn := range []bool{false, true} {
 			c := newPopulatedCatalog(t)

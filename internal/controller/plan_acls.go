@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,6 +24,8 @@ type ChangeACLs struct {
 	// FilteredUsers and FiltersAllUsers say whose ACLs a removal has searched. It outdates their versions even without a match.
 	FilteredUsers   []string `json:"filtered_users,omitempty"`
 	FiltersAllUsers bool     `json:"filters_all_users,omitempty"`
+	// FilteredNames are the resource names on which it has searched the ACLs of all users. It outdates the grants on those.
+	FilteredNames []string `json:"filtered_names,omitempty"`
 }
 
 // CheckACL refuses an ACL that is invalid, or needs a newer cluster version. The node that receives a command must call
@@ -74,9 +77,10 @@ func planAddACL(catalog *Catalog, acl ACL) ([]batch.Record, *Error) {
 	return planACLAdditions(catalog, []ACL{acl})
 }
 
-// checkDeniedUser refuses a denial for a user who does not exist while release 0.5.0 may have to restore it, which it
-// cannot. Registering that user instead would admit the name's tokens and certificates.
-func (c *Catalog) checkDeniedUser(acl ACL) *Error {
+// CheckDeniedUser refuses a denial for a user who does not exist while release 0.5.0 may have to restore it, which it
+// cannot. Registering that user instead would admit the name's tokens and certificates, and a metadata leader of that
+// release does, so the node that receives a command must call this too.
+func (c *Catalog) CheckDeniedUser(acl ACL) *Error {
 	if !acl.IsDenied || acl.hasUserPrefix() || c.users[acl.User] != "" {
 		return nil
 	}
@@ -132,16 +136,11 @@ func planChangeACLs(catalog *Catalog, command *ChangeACLs) ([]batch.Record, *Err
 	registration := &PutUsers{Mode: PutRegister}
 	isListed := map[string]bool{}
 	for _, acl := range command.ACLs {
-		if err := catalog.CheckACL(acl); err != nil {
+		if err := cmp.Or(catalog.CheckACL(acl), catalog.CheckDeniedUser(acl)); err != nil {
 			return nil, err
 		}
 		if !acl.IsDenied && !acl.hasUserPrefix() && !isListed[acl.User] {
 			isListed[acl.User], registration.Users = true, append(registration.Users, User{Name: acl.User})
-		}
-	}
-	for _, acl := range command.ACLs {
-		if err := catalog.checkDeniedUser(acl); err != nil && !isListed[acl.User] {
-			return nil, err
 		}
 	}
 	users, err := planPutUsers(catalog, registration)

@@ -32,7 +32,7 @@ func planRestoredACLs(catalog *Catalog, acls []ACL) (records []batch.Record, _ *
 		added, err := planAddACL(catalog, acl)
 		if err != nil && err.Code == CodeNotFound && acl.IsDenied {
 			added, err = planACLAdditions(catalog, []ACL{acl})
-			err = cmp.Or(catalog.checkDeniedUser(acl), err)
+			err = cmp.Or(catalog.CheckDeniedUser(acl), err)
 		}
 		if err != nil {
 			return nil, err

@@ -114,6 +114,15 @@ func (c *Catalog) IsDenied(user string, right Right, resourceType ResourceType, 
 	return isDenied
 }
 
+// HasDenial reports whether any denial applies to user.
+func (c *Catalog) HasDenial(user string) (hasDenial bool) {
+	c.visitACLs(user, func(acl *ACL) bool {
+		hasDenial = acl.IsDenied
+		return !hasDenial
+	})
+	return hasDenial
+}
+
 // IsGroupDenied is IsDenied on the topic of a group, hidden or not.
 func (c *Catalog) IsGroupDenied(user string, right Right, id ids.Group) bool {
 	group := c.Groups[id]

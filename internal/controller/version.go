@@ -18,10 +18,12 @@ const maxChangeCount = 8192
 // allUsersEntity overlaps the entity of every user and user prefix, existing or not.
 const allUsersEntity = "users"
 
+const grantsEntityPrefix = "grants/"
+
 // A command without an effect deletes an ACL without a right, which no catalog holds. These members of its key are
 // invalid in a real ACL.
 const (
-	allUsersMarker    = "~all"   // as User, names allUsersEntity
+	allUsersMarker    = "~all"   // as User, names allUsersEntity or, with a Resource, its getGrantsEntity
 	keepsAccessMarker = "~keeps" // as TopicPrefix, says that the command was no revocation
 )
 
@@ -69,6 +71,7 @@ type entityChange struct {
 	entity     string
 	offset     int64
 	isDeletion bool
+	isACL      bool
 }
 
 // addRecord takes the next record of the log, whose key is kind/name.
@@ -82,12 +85,14 @@ func (l *changeLog) addRecord(kind, name string, record *batch.Record) {
 		var acl ACL
 		_ = json.Unmarshal([]byte(name), &acl) // applyACL reports a malformed name
 		entity := getUserEntity(acl.User)
-		if acl.User == allUsersMarker {
+		if acl.User == allUsersMarker && acl.IsTyped() {
+			entity = getGrantsEntity(acl.Resource.Name)
+		} else if acl.User == allUsersMarker {
 			entity = allUsersEntity
 		}
-		l.changes = append(l.changes, entityChange{entity, record.Offset, record.Value == nil && acl.TopicPrefix != keepsAccessMarker})
+		l.changes = append(l.changes, entityChange{entity, record.Offset, record.Value == nil && acl.TopicPrefix != keepsAccessMarker, true})
 	case kindTopic, kindUser, kindNode, kindSettings, kindQuota:
-		l.changes = append(l.changes, entityChange{kind + "/" + name, record.Offset, record.Value == nil})
+		l.changes = append(l.changes, entityChange{kind + "/" + name, record.Offset, record.Value == nil, false})
 	case kindNextGroup:
 		if !l.isAfterNewGroup { // This is how a metadata leader of release 0.4.0 records a command without an effect.
 			l.startOffset = l.endOffset
@@ -121,8 +126,19 @@ func (l *changeLog) listChangesFrom(offset int64) []entityChange {
 
 func getUserEntity(name string) string { return kindUser + "/" + name }
 
+// getGrantsEntity stands for the grants of all users on a resource name. A grant checks it, but only a removal names it.
+func getGrantsEntity(resourceName string) string { return grantsEntityPrefix + resourceName }
+
+// listEntities returns what the addition of the ACL is checked against.
+func (a ACL) listEntities() []string {
+	if a.IsDenied {
+		return []string{getUserEntity(a.User)}
+	}
+	return []string{getUserEntity(a.User), getGrantsEntity(a.GetResource().Name)}
+}
+
 func isUserEntity(entity string) bool {
-	return entity == allUsersEntity || strings.HasPrefix(entity, kindUser+"/")
+	return entity == allUsersEntity || strings.HasPrefix(entity, grantsEntityPrefix) || strings.HasPrefix(entity, kindUser+"/")
 }
 
 type entitySet struct {
@@ -191,12 +207,30 @@ func (c *Catalog) TouchEntities(command *Command, records []batch.Record) []batc
 			records = append(records, newRecord(kindSettings, "", encodeJSON(c.SettingOverrides)))
 		case kind == kindUser && (name == "*" || ValidateUserName(strings.TrimSuffix(name, "*")) == nil):
 			records = append(records, newACLRecord(ACL{User: name, TopicPrefix: marker}, nil))
-		case entity == allUsersEntity:
-			records = append(records, newACLRecord(ACL{User: allUsersMarker}, nil))
 		}
 		isNamed[entity] = true
 	}
-	return records
+	return append(records, command.buildRemovalMarkers()...)
+}
+
+// buildRemovalMarkers returns the last records of a command that removes the access of users whom it cannot list. A
+// removal of ACLs deletes only those that it does list, so the changes of other users do not outdate it in turn.
+func (c *Command) buildRemovalMarkers() (markers []batch.Record) {
+	switch {
+	case c.ValidateOnly:
+	case c.RevokeAll != nil || c.ChangeACLs != nil && c.ChangeACLs.FiltersAllUsers:
+		markers = append(markers, newACLRecord(ACL{User: allUsersMarker}, nil))
+	case c.ChangeACLs != nil:
+		for _, name := range c.ChangeACLs.FilteredNames {
+			markers = append(markers, newACLRecord(ACL{User: allUsersMarker, Resource: Resource{Type: AnyResource, Name: name}}, nil))
+		}
+	}
+	return markers
+}
+
+// OutdatesRevokeAll reports whether the command makes the version of a pending RevokeAll outdated.
+func (c *Command) OutdatesRevokeAll() bool {
+	return !c.ValidateOnly && (c.ChangeACLs != nil || slices.ContainsFunc(c.listEntities(), isUserEntity))
 }
 
 // listEntities names what the command changes. It returns nothing for a command that is harmless at any later time.
@@ -225,20 +259,21 @@ func (c *Command) listEntities() (entities []string) {
 		addEntity(kindUser, c.AlterCredentials.Name)
 	case c.ChangeACLs != nil:
 		for _, acl := range c.ChangeACLs.ACLs {
-			addEntity(kindUser, acl.User)
+			if c.ChangeACLs.IsRemoval {
+				addEntity(kindUser, acl.User)
+			} else {
+				entities = append(entities, acl.listEntities()...)
+			}
 		}
 		for _, name := range c.ChangeACLs.FilteredUsers {
 			addEntity(kindUser, name)
 		}
-		if c.ChangeACLs.FiltersAllUsers {
-			entities = append(entities, allUsersEntity)
-		}
-	case c.RevokeAll != nil:
-		entities = append(entities, allUsersEntity, kindSettings+"/")
+	case c.RevokeAll != nil: // The cutoff only rises, so the settings need no version.
+		entities = append(entities, allUsersEntity)
 	case c.Restore != nil:
 		return c.Restore.listEntities()
 	case c.AddACL != nil:
-		addEntity(kindUser, c.AddACL.User)
+		return c.AddACL.listEntities()
 	case c.RemoveACL != nil:
 		addEntity(kindUser, c.RemoveACL.User)
 	}
@@ -252,7 +287,7 @@ func (s *RestoreStep) listEntities() (entities []string) {
 		entities = append(entities, getUserEntity(user.Name))
 	}
 	for _, acl := range s.ACLs {
-		entities = append(entities, getUserEntity(acl.User))
+		entities = append(entities, acl.listEntities()...)
 	}
 	for _, quota := range s.Quotas {
 		entities = append(entities, kindQuota+"/"+string(encodeJSON(quota.Entity)))

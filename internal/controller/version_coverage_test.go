@@ -84,10 +84,11 @@ func TestEveryCommandHasAVersionThatCoversAllThatItChanges(t *testing.T) {
 		}
 		for _, record := range c.TouchEntities(&command, records) {
 			kind, name, _ := strings.Cut(string(record.Key), "/")
-			// The settings also hold the reserved names of deleted topics, which the topic's version covers.
-			isOfTopic := kind == kindSettings && command.GetTopicName() != "" || kind == kindTopic && trimHiddenSuffix(name) == command.GetTopicName() && IsHiddenName(name)
+			// The settings also hold the reserved names of deleted topics, which the topic's version covers, and a cutoff that only rises.
+			isCovered := kind == kindSettings && (command.GetTopicName() != "" || command.RevokeAll != nil) ||
+				kind == kindTopic && trimHiddenSuffix(name) == command.GetTopicName() && IsHiddenName(name)
 			var named changeLog
-			if named.addRecord(kind, name, &record); len(named.changes) == 0 || isOfTopic {
+			if named.addRecord(kind, name, &record); len(named.changes) == 0 || isCovered {
 				continue
 			}
 			// Another command that has written the same record makes the version outdated.
@@ -117,7 +118,8 @@ func TestCommandOnAllUsersOrdersEveryUserEvenAnUnknownOne(t *testing.T) {
 			c := newVersionedCatalog(t)
 			expected := c.getCurrentVersion()
 			c.runCommand(order[0])
-			require.False(t, c.isCurrent(expected, order[1]))
+			isRemovalAfterGrant := order[1].ChangeACLs != nil && order[1].ChangeACLs.IsRemoval // it would delete nothing of that user
+			require.Equal(t, isRemovalAfterGrant, c.isCurrent(expected, order[1]))
 			require.True(t, c.isCurrent(expected, Command{DeleteTopic: &DeleteTopic{Name: "events"}}))
 		}
 	}

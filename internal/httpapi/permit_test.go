@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/api"
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
@@ -138,4 +140,19 @@ func TestReadinessNamesNoTopicToAClientWithoutALogin(t *testing.T) {
 		cluster.report = node.Report{NotReadyReason: "group salaries:0 still counts on a replica", NotReadyGroup: "salaries:0"}
 	})
 	require.NotContains(t, server.sendGet("/readyz").requireError(errUnavailable, "a partition").Message, "salaries")
+}
+
+func TestMetricsOmitWhatIsDenied(t *testing.T) {
+	cluster, _ := startSecuredServer(t)
+	cluster.AddACL("reader", auth.Consume, "")
+	server := cluster.startServer(1, Config{Authenticator: cluster.StartAuthenticator(), ListConsumerGroups: func(context.Context) (groups []api.ConsumerGroup) {
+		require.NoError(t, json.Unmarshal([]byte(`[{"name": "public", "topics": [{"topic": "events"}, {"topic": "secret-topic"}]},
+			{"name": "secret-group", "topics": [{"topic": "events"}]}]`), &groups))
+		return groups
+	}}).withLogin("reader", "secret")
+	require.Equal(t, 2, strings.Count(server.sendGet("/metrics").requireOK(), `"secret-`))
+	cluster.Execute(controller.Command{AddACL: &controller.ACL{User: "*", Right: auth.Admin, TopicPrefix: "secret-", IsDenied: true}})
+	scrape := server.sendGet("/metrics").requireOK()
+	require.NotContains(t, scrape, `"secret-`)
+	require.Contains(t, scrape, `consumer_group="public",topic="events"`)
 }

@@ -16,6 +16,7 @@ import (
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/node"
+	"pacelog/internal/version"
 )
 
 // addACL gives testUser a typed ACL on all resources of a type.
@@ -59,12 +60,16 @@ func TestRefusedDenialRefusesTheGrantsOfItsRequest(t *testing.T) {
 
 func TestDelayedGrantCannotFollowARemovalWithoutAMatch(t *testing.T) {
 	grant := &kmsg.CreateACLsRequest{Version: 2, Creations: []aclBinding{newReadBinding("analyst", false)}}
-	for _, principal := range []*string{new("User:analyst"), nil} {
-		for _, request := range []kmsg.Request{grant, newPasswordChange("analyst")} {
+	for _, filter := range []aclFilter{{Principal: new("User:analyst")}, {ResourceName: new(testTopic)}, {}} {
+		requests := []kmsg.Request{grant, newPasswordChange("analyst")}
+		if filter.ResourceName != nil {
+			requests = requests[:1]
+		}
+		for _, request := range requests {
 			h := startHarness(t)
 			delayed, operator := h.connectAndAwaitVersions(), h.connect()
 			removal := exchange[*kmsg.DeleteACLsResponse](operator, &kmsg.DeleteACLsRequest{Version: 2, Filters: []aclFilter{{
-				Principal: principal, ResourceType: kmsg.ACLResourceTypeAny, ResourcePatternType: kmsg.ACLResourcePatternTypeAny,
+				Principal: filter.Principal, ResourceName: filter.ResourceName, ResourceType: kmsg.ACLResourceTypeAny, ResourcePatternType: kmsg.ACLResourcePatternTypeAny,
 				Operation: kmsg.ACLOperationAny, PermissionType: kmsg.ACLPermissionTypeAny,
 			}}})
 			requireCode(t, nil, removal.Results[0].ErrorCode)
@@ -240,4 +245,15 @@ func TestEveryAdministrativeChangeIsAudited(t *testing.T) {
 	for key, isAudited := range isAuditedByKey {
 		require.Equal(t, isAudited, isSampled[key], key.Name())
 	}
+}
+
+func TestDenialOfAnUnknownUserReachesNoLeaderBeforeFinalization(t *testing.T) {
+	h := startHarness(t)
+	unfinalized := *h.node.GetCatalog()
+	unfinalized.ClusterVersion = version.Cluster5
+	h.node.catalog.Store(&unfinalized)
+	request := &kmsg.CreateACLsRequest{Version: 2, Creations: []aclBinding{newReadBinding("revoked", true), newReadBinding("truck-*", true)}}
+	results := exchange[*kmsg.CreateACLsResponse](h.connect(), request).Results
+	require.Contains(t, *results[0].ErrorMessage, "needs cluster version 6")
+	requireCode(t, nil, results[1].ErrorCode) // the leader would have refused the whole command
 }

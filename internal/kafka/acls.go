@@ -3,7 +3,6 @@ package kafka
 import (
 	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -12,8 +11,7 @@ import (
 
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
-	"pacelog/internal/node"
-	"pacelog/internal/retry"
+	"pacelog/internal/replica"
 )
 
 // maxListedEntries bounds the ACLs, users or quotas in one response, which is built in memory.
@@ -78,17 +76,17 @@ func (c *call) handleCreateACLs(request *kmsg.CreateACLsRequest) *kmsg.CreateACL
 	defer c.limitCommandTime(alterTimeoutMillis)()
 	catalog, requestErr := c.getCluster5Catalog(auth.Alter, "CreateAcls")
 	change, results := &controller.ChangeACLs{}, make([]error, len(request.Creations))
+	isGrant := func(index int) bool { return request.Creations[index].PermissionType == kmsg.ACLPermissionTypeAllow }
 	for index := 0; index < len(results) && requestErr == nil; index++ {
 		acl, err := parseACLBinding(&request.Creations[index])
 		if err != nil {
 			results[index] = err
-		} else if refusal := catalog.CheckACL(acl); refusal != nil {
+		} else if refusal := cmp.Or(catalog.CheckACL(acl), catalog.CheckDeniedUser(acl)); refusal != nil {
 			results[index] = refusal
 		} else {
 			change.ACLs = append(change.ACLs, acl)
 		}
 	}
-	isGrant := func(index int) bool { return request.Creations[index].PermissionType == kmsg.ACLPermissionTypeAllow }
 	var grantErr error
 	for index, err := range results {
 		if err != nil && !isGrant(index) && grantErr == nil {
@@ -116,12 +114,11 @@ func (c *call) handleDeleteACLs(request *kmsg.DeleteACLsRequest) *kmsg.DeleteACL
 	defer c.limitCommandTime(alterTimeoutMillis)()
 	response := &kmsg.DeleteACLsResponse{Results: make([]kmsg.DeleteACLsResponseResult, len(request.Filters))}
 	_, err := c.getCluster5Catalog(auth.Alter, "DeleteAcls")
-	if err == nil {
-		err = c.removeMatchingACLs(request.Filters, response.Results)
-	}
-	for hasCommandError(err, controller.CodeVersionMismatch) {
-		if err = node.ErrUnavailable; retry.Sleep(c.ctx, rand.N(confirmationRetryInterval)) {
-			err = c.removeMatchingACLs(request.Filters, response.Results)
+	// The first command outdates every grant that is on its way. The second removes those that ran after the first search.
+	for round := 0; round < 2 && err == nil; round++ {
+		var change *controller.ChangeACLs
+		if change, err = buildACLRemoval(c.server.node.GetCatalog(), request.Filters, response.Results); err == nil && (round == 0 || len(change.ACLs) > 0) {
+			err = c.awaitCommand(controller.Command{ChangeACLs: change})
 		}
 	}
 	for index := 0; index < len(response.Results) && err != nil; index++ {
@@ -131,23 +128,26 @@ func (c *call) handleDeleteACLs(request *kmsg.DeleteACLsRequest) *kmsg.DeleteACL
 	return response
 }
 
-// removeMatchingACLs sends the version of the catalog that it has searched, so that no ACL added meanwhile remains.
-func (c *call) removeMatchingACLs(filters []aclFilter, results []kmsg.DeleteACLsResponseResult) error {
-	clear(results)
-	searched := c.server.node.GetCommandVersion()
-	catalog, change := c.server.node.GetCatalog(), &controller.ChangeACLs{IsRemoval: true}
+// buildACLRemoval also appends the matches of each filter to its result.
+func buildACLRemoval(catalog *controller.Catalog, filters []aclFilter, results []kmsg.DeleteACLsResponseResult) (*controller.ChangeACLs, error) {
+	change := &controller.ChangeACLs{IsRemoval: true}
 	for index, filter := range filters {
 		matches, err := findACLs(catalog, &filter)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if change.ACLs = append(change.ACLs, matches...); len(change.ACLs) > controller.MaxUsersPerCommand {
-			return refuse(kerr.InvalidRequest, fmt.Sprintf("the filters match more than %d ACLs; delete them in several requests", controller.MaxUsersPerCommand))
+			return nil, refuse(kerr.InvalidRequest, fmt.Sprintf("the filters match more than %d ACLs; delete them in several requests", controller.MaxUsersPerCommand))
 		}
-		if filter.Principal == nil {
-			change.FiltersAllUsers = true
-		} else {
+		switch name := filter.ResourceName; {
+		case filter.Principal != nil:
 			change.FilteredUsers = append(change.FilteredUsers, strings.TrimPrefix(*filter.Principal, principalPrefix))
+		case name == nil || filter.ResourcePatternType == kmsg.ACLResourcePatternTypeMatch:
+			change.FiltersAllUsers = true
+		case *name == wildcard || *name == clusterResourceName: // as newACLBinding writes the empty name
+			change.FilteredNames = append(change.FilteredNames, "", *name)
+		case len(*name) <= replica.MaxTransactionalIDBytes: // no ACL has a longer one
+			change.FilteredNames = append(change.FilteredNames, *name)
 		}
 		for _, acl := range matches {
 			binding := newACLBinding(acl)
@@ -158,5 +158,6 @@ func (c *call) removeMatchingACLs(filters []aclFilter, results []kmsg.DeleteACLs
 		}
 	}
 	change.FilteredUsers = removeRepeats(change.FilteredUsers, func(name string) string { return name })
-	return c.awaitCommand(controller.Command{ChangeACLs: change, Version: &searched})
+	change.FilteredNames = removeRepeats(change.FilteredNames, func(name string) string { return name })
+	return change, nil
 }

@@ -10,6 +10,7 @@
 | A batch's `key` parameter counted once | Only the request's bytes were charged | The records' bytes count if they are more | `TestQuotaCountsTheKeyParameterForEveryRecord` |
 | A salt revealed a user | Decoys had 16 bytes, and Java's salts have 25 or 26 | Each name draws one of the forms that clients use | `TestUnknownUsersHaveTheSaltsOfEveryKindOfClient` |
 | DescribeGroups named a hidden topic | Only ConsumerGroupDescribe checked | Both refuse a group of the consumer protocol | `TestDescribeGroupsNamesNoHiddenTopic` |
+| `/metrics` named denied topics and consumer groups | A scrape had all names or none | It omits the series that the user is denied to describe | `TestMetricsOmitWhatIsDenied` |
 | `/readyz` named a topic | It returned the status's reason | With authentication, it names no partition | `TestReadinessNamesNoTopicToAClientWithoutALogin` |
 
 **Rejected.** Copying the form of a real user's salt: a decoy would change whenever the users do, while a real salt stays.

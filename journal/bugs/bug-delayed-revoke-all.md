@@ -6,12 +6,15 @@
 
 **Cause.** A version is checked against the entities that a command lists, and this one listed none. Nothing forced a new command to list any.
 
-**Fix.** An entity for all users overlaps that of every user, existing or not. `revoke-all` lists it and the settings, and writes a tombstone that names it. Each further step of a large
+**Fix.** An entity for all users overlaps that of every user, existing or not. `revoke-all` lists it, and writes a tombstone that names it. Each further step of a large
 `revoke-all` has the version at which the previous one ended; before, it ran for as long as any user existed, and so also deleted those of a concurrent import. The steps of a restore now list their users, quotas and settings too.
 While reading the steps, we found that they deleted ACLs in the order of their users, so with over 50,000 a denial could go before its grant. Denials now go last.
 
 **Rejected.** Listing the existing users misses the ones that are created later, which are the ones at risk.
 
-**Cost.** Any change of a user or of the settings outdates a pending `revoke-all`, which the command line repeats for up to a minute. A continuous stream of such changes can delay it that long.
+**Regression.** Another such model showed that 120 grants per second to unrelated users kept the first fix outdated for a whole minute, which is when a leaked password is in use.
+After it has refused a `revoke-all` of an admin certificate, the metadata leader now pauses all other changes of users until the repetition, for at most 3 s. Deleting only what existed at the version would have spared a user who keeps changing its own password.
 
-**Tests.** `TestEveryCommandHasAVersionThatCoversAllThatItChanges`, which also fails for a new member of `Command` without a sample or a reason; `TestCommandOnAllUsersOrdersEveryUserEvenAnUnknownOne`, `TestDelayedRequestUndoesNoLaterChangeOfUsers`, `TestNoStepOfRevokeAllLeavesAGrantWithoutItsDenial`.
+**Cost.** That pause, also after a delayed request that nobody repeats. A client whose two requests take longer than about 2 s can still be starved.
+
+**Tests.** `TestEveryCommandHasAVersionThatCoversAllThatItChanges`, which also fails for a new member of `Command` without a sample or a reason; `TestCommandOnAllUsersOrdersEveryUserEvenAnUnknownOne`, `TestDelayedRequestUndoesNoLaterChangeOfUsers`, `TestRefusedRevokeAllPausesOtherChangesOfUsers`, `TestNoStepOfRevokeAllLeavesAGrantWithoutItsDenial`.

@@ -13,7 +13,7 @@ A denial registers nobody, and waits for its user. A refused denial refuses the 
 **Rejected.** Letting a denial of READ withhold DESCRIBE whatever its source: `'*' consume pii- --deny` would stop that topic's producers. Letting a denial on the cluster override CREATE on a topic: Kafka does not, and Streams applications rely on it.
 Refusing every denial of an unknown user: operators deny before they create.
 
-**Cost.** Unlike in Kafka, a user whose only grant is denied cannot describe the resource. Release 0.5.0 cannot restore a denial without its user, so that needs cluster version 6.
+**Cost.** Unlike in Kafka, a user whose only grant is denied cannot describe the resource. Release 0.5.0 cannot restore a denial without its user, so that needs cluster version 6. The receiving node checks that too: a tester showed that a leader of 0.5.0 still registered the user.
 A backup by a user who is denied a topic now fails, and needs the admin certificate.
 
 **Tests.** `TestDenialOrRemovedGrantAllowsNoRefusedRequest` (seeded), `TestDenialCancelsEverythingThatItsGrantImplies`, `TestDenialOfAnUnknownUserAppliesOnceItExistsAndCanBeRestored`,

@@ -6,7 +6,7 @@
 
 **Cause.** Only a short list of English labels was refused.
 
-**Fix.** A row is refused by its form: a name without digits beside a password of a few plain words, in a file where most rows are not like that. Numbered labels and the usual words for a password are refused in any file.
+**Fix.** A row is refused by its form: a name without digits beside a password of a few plain words, in a file where most rows are not like that. Numbered labels, and the usual words for a name beside those for a secret, are refused in any file; a tester's `device_id,authentication_token` had passed the rule of form.
 The message names the line, and a JSON line gives such a user on purpose. A random password that happens to be all letters passes if it has the length of 20 or more others.
 
 **Rejected.** A dictionary alone misses the next language. Refusing every password of words would refuse ordinary small files. The first rule refused `correct-horse-battery`, so a label has at most 18 characters.

@@ -102,7 +102,7 @@ func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 // runCommand queues a deletion a second time, with the reachability of the nodes, so that the probe delays no other command.
 func (s *Service) runCommand(payload []byte, reachability map[ids.Node]bool, reply func([]byte)) {
 	var deletion *controller.Deletion
-	var changesAccess, revokesAccess, revokesCertificates, needsProbe bool
+	var changesAccess, revokesAccess, revokesCertificates, needsProbe, isRevokeAll, isUnfinished bool
 	submitCommand := s.admitCommand
 	if reachability != nil {
 		submitCommand = s.enqueueCommand
@@ -117,9 +117,15 @@ func (s *Service) runCommand(payload []byte, reachability map[ids.Node]bool, rep
 		if needsProbe = command.DeleteTopic != nil && reachability == nil; needsProbe {
 			return nil, nil
 		}
-		if refusal := cmp.Or(catalog.AuthorizeCommand(&command.Command), command.checkVersion(catalog, view, s.GetCommandVersion().Origin)); refusal != nil {
+		if refusal := cmp.Or(catalog.AuthorizeCommand(&command.Command), s.userPause.checkCommand(&command.Command)); refusal != nil {
 			return nil, refusal
 		}
+		isRevokeAll = command.RevokeAll != nil && command.Caller != nil && command.Caller.User == "" // no other may run
+		if refusal := command.checkVersion(catalog, view, s.GetCommandVersion().Origin); refusal != nil {
+			isUnfinished = true
+			return nil, refusal
+		}
+		isUnfinished = isRevokeAll && catalog.CountCredentials() > controller.MaxUsersPerCommand
 		records, refusal := controller.Plan(catalog, view, command.Command)
 		if refusal != nil && refusal.Code != controller.CodeNotFound {
 			return nil, refusal
@@ -141,6 +147,11 @@ func (s *Service) runCommand(payload []byte, reachability map[ids.Node]bool, rep
 		}
 		return catalog.TouchEntities(&command.Command, records), refusal
 	}, func(result commandReply) {
+		if isRevokeAll {
+			s.updateUserPause(isUnfinished)
+		} else if result.Refusal != nil && result.Refusal.Code == codeUsersPaused {
+			result = commandReply{IsUnavailable: true}
+		}
 		if needsProbe {
 			s.probeNodes(func(probed map[ids.Node]bool) { s.runCommand(payload, probed, reply) })
 			return

@@ -17,6 +17,8 @@ type Service struct {
 	*process.Context
 	Dependencies
 
+	userPause userPause
+
 	reconciliation       reconciliation
 	reader               catalogReader
 	waiters              []catalogWaiter
