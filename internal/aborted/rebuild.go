@@ -1,6 +1,7 @@
 package aborted
 
 import (
+	"math"
 	"slices"
 
 	"pacelog/internal/batch"
@@ -21,11 +22,9 @@ type openTransaction struct {
 	mayHaveLostMarker       bool
 }
 
-// StartScan is StartSearch without an index. It follows each transaction in [start, end) to its marker before logEnd, so no
+// StartScan is StartSearch without an index. It ends only once each transaction in [start, end) has had its marker, so no
 // marker from start on may have been removed.
-func StartScan(start, end, logEnd int64) Search {
-	return Search{start: start, end: end, rebuild: &rebuild{nextOffset: start, lastOffset: logEnd - 1}}
-}
+func StartScan(start, end int64) Search { return StartRebuild(Range{start, end}, math.MaxInt64) }
 
 // StartRebuild returns a search without an index, for the transactions with a record in offsets and a marker below markerEnd.
 func StartRebuild(offsets Range, markerEnd int64) Search {

@@ -10,5 +10,7 @@
 
 **Rejected.** Holding the fetch until it finds a record: a client gives up after its own timeout, and the next fetch would start again.
 The first fix for the gap only asked another member. With a source whose disk read 200 kB/s, the read still failed for 5 s.
+The second ended its scan at the read's log end, which on a follower is the start of the gap, and took a transaction without a marker until there for committed. A random seed of the simulator caught that before any release.
+A scan now ends only at the last marker (`TestFollowerReturnsNoRecordWhoseAbortMarkerAndPageAreInItsGap`).
 
 **Cost.** None measured.

@@ -137,3 +137,21 @@ func TestLeaderReadsAPageOfAbortedTransactionsInItsGapFromAnotherMember(t *testi
 		s.leader.start()
 	})
 }
+
+func TestFollowerReturnsNoRecordWhoseAbortMarkerAndPageAreInItsGap(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 3, 3, func(s *scenario) {
+		client, returning := s.initClient(s.createCoordinators(time.Hour, nil), true), s.followers[0]
+		open := s.writeTransaction(client, "a")
+		s.scheduler.RunFor(time.Second)
+		s.blockBackfill()
+		returning.cutPower()
+		require.NoError(t, s.tryEnd(open, false))
+		for index := &s.leader.getReplica(dataGroup).GetState().Aborted; len(index.Entries) == 0 || index.Entries[0].Level == 0; {
+			s.runTransaction(client, false, "a")
+		}
+		require.NotEmpty(t, s.restartAndRejoin(returning).GetGaps())
+		read := s.awaitRead(returning, dataGroup, 0, &node.ReadRequest{Consistency: node.Local, MaxBytes: 1 << 20, IsCommittedOnly: true})
+		require.ErrorIs(t, read.Err, node.ErrUnavailable)
+	})
+}

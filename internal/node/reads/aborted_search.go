@@ -30,7 +30,7 @@ type abortedSearch struct {
 // it describes, and so may be in a gap although they are not. Their markers usually follow sooner. Failing that, a leader
 // reads the page from another member.
 func (r *pendingRead) findAbortedTransactions(index int, offsets segment.Range, done func(aborted.Set, error)) {
-	g, abortedIndex, logEnd := r.parts[index].group, r.parts[index].abortedIndex, r.request.Groups[index].Position.LogEnd
+	g, abortedIndex := r.parts[index].group, r.parts[index].abortedIndex
 	searchIndex := func(readsGap bool, done func(aborted.Set, error)) {
 		search := abortedIndex.StartSearch(offsets.Start, offsets.End, g.GetState().ListLostOffsets())
 		(&abortedSearch{search, r, g, math.MaxInt, readsGap}).readNext(done)
@@ -40,11 +40,15 @@ func (r *pendingRead) findAbortedTransactions(index int, offsets segment.Range, 
 			done(set, err)
 			return
 		}
-		scan := &abortedSearch{aborted.StartScan(offsets.Start, offsets.End, logEnd), r, g, maxScanReadCount, false}
+		scan := &abortedSearch{aborted.StartScan(offsets.Start, offsets.End), r, g, maxScanReadCount, false}
 		scan.readNext(func(set aborted.Set, err error) {
 			// Compaction and recoveries remove markers.
-			switch isIntact := max(g.GetPosition(true).CompactionPoint, g.GetState().LastRecovery.Offset) <= offsets.Start; {
-			case err == nil && isIntact:
+			removalEnd := max(g.GetPosition(true).CompactionPoint, g.GetState().LastRecovery.Offset)
+			for _, lost := range g.GetState().ListLostOffsets() {
+				removalEnd = max(removalEnd, lost.End)
+			}
+			switch {
+			case err == nil && removalEnd <= offsets.Start:
 				done(set, nil)
 			case g.GetLeaderTerm() != 0:
 				searchIndex(true, done)

@@ -2,6 +2,7 @@ package transactions
 
 import (
 	"container/list"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	entryBytes = 400
 	// idExpiry is how long an idle transactional ID is kept.
 	idExpiry = 7 * 24 * time.Hour
+	// unknownTime is an updateTime in the future, so that no release expires the ID. expireOldest replaces it.
+	unknownTime = math.MaxInt64
 	// maxExpiryCount bounds the IDs that one sweep deletes.
 	maxExpiryCount = 256
 	// completionDelay is how long an idle ID waits before it stores that its markers are written. Its next request
@@ -116,6 +119,14 @@ func (p *partition) getTime() int64 {
 	return p.service.Peers.GetPublishedTimeBounds().Latest.UnixMilli()
 }
 
+// getUpdateTime returns unknownTime while no peer has confirmed the clock, which may be slow.
+func (p *partition) getUpdateTime() int64 {
+	if p.service.Peers.GetClusterTime().IsZero() {
+		return unknownTime
+	}
+	return p.getTime()
+}
+
 // getAge returns 0 until a peer has confirmed the clock, so that one wrong clock ends nothing early.
 func (p *partition) getAge(unixMillis int64) time.Duration {
 	return max(0, p.service.Peers.GetClusterTime().Sub(time.UnixMilli(unixMillis)))
@@ -149,7 +160,7 @@ func (p *partition) activateEntry(e *entry) {
 
 // saveChange writes e, and starts what its new state needs.
 func (p *partition) saveChange(e *entry) {
-	e.updateTime = p.getTime()
+	e.updateTime = p.getUpdateTime()
 	p.noteUpdate(e)
 	p.activateEntry(e)
 	p.writer.markDirty(e)
@@ -213,6 +224,17 @@ func (e *entry) isInherited(p *partition) bool { return e.ongoing.Serial <= p.te
 
 // expireOldest deletes the least recently updated ID without a transaction, if it has been idle for minAge.
 func (p *partition) expireOldest(minAge time.Duration) (isDeleted bool) {
+	if now := p.getUpdateTime(); now != unknownTime {
+		for count := 0; count < maxExpiryCount && p.byUpdate.Len() > 0; count++ {
+			e := p.byUpdate.Front().Value.(*entry)
+			if e.updateTime != unknownTime {
+				break
+			}
+			e.updateTime = now
+			p.noteUpdate(e)
+			p.writer.markDirty(e)
+		}
+	}
 	for element := p.byUpdate.Front(); element != nil; element = element.Next() {
 		e := element.Value.(*entry)
 		if p.getAge(e.updateTime) < minAge {
