@@ -52,6 +52,36 @@ func TestNodeOnABareMountPointStaysOut(t *testing.T) {
 	require.Equal(t, incarnation, s.second.node.directory.GetIncarnation())
 }
 
+func TestOldDataUnderTheMountPointStaysOut(t *testing.T) {
+	t.Parallel()
+	for name, createLeftover := range map[string]func(s *scenario) *memfs.FS{
+		"original of the volume's data": func(s *scenario) *memfs.FS { return s.second.fs.Clone() },
+		"earlier start without the volume": func(s *scenario) *memfs.FS {
+			volume := s.replaceVolume(s.second, memfs.New(11))
+			s.requireConvergence()
+			return s.replaceVolume(s.second, volume)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			leftover := createLeftover(s)
+			s.second.mount = volumeMount
+			s.replaceVolume(s.second, s.second.fs)
+			s.appendKeys("a")
+			s.requireConvergence("a")
+
+			s.second.mount = rootMount
+			volume := s.replaceVolume(s.second, leftover)
+			s.scheduler.RunFor(5 * time.Second)
+			require.ErrorContains(t, s.second.node.err, "--abandon-volume")
+
+			// The current data may move there.
+			s.replaceVolume(s.second, volume)
+			s.requireConvergence("a")
+		})
+	}
+}
+
 func TestEmptyNodeRejoinsOnANewVolumeOrIfItAbandonsItsVolume(t *testing.T) {
 	t.Parallel()
 	for _, abandonsVolume := range []bool{false, true} {

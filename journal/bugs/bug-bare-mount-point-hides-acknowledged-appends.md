@@ -14,6 +14,10 @@ Mounting the volume hid their records. With two such nodes in turn and the third
   The service manager restarts it, so it joins by itself once the volume is there. `--abandon-volume` lets it rebuild in that directory.
 - A mount does not always show it. So for a day after a node registers a new incarnation, new topics and balancing give it no sole replica, unless no other node can take one.
 
+**The first version had a gap,** which a model that had not written it found: it checked only nodes without a cluster. The mount point of every node that this bug had hit holds old data, which joined.
+Peers now also refuse a boot on the bare mount point if they know its disk as superseded, or contradict it, and name that boot in their handshake.
+An unknown incarnation with a cluster passes, because a peer may have missed a start with `--abandon-volume`.
+
 | Rejected | Why |
 |---|---|
 | Store the mount in the catalog | After a reboot of all machines, which is when mounts fail, a member admits a new node before its catalog is loaded. Positions are replayed before the network starts |
@@ -28,5 +32,5 @@ In the second, the operator moves those directories aside instead, and later mou
 
 **Limits.** Only Linux shows mounts. A peer that has never met the node on its volume admits it, if it answers first. A decommission can still move a sole replica to a rebuilt node.
 
-**Tests.** `TestNodeOnABareMountPointStaysOut`, `TestEmptyNodeRejoinsOnANewVolumeOrIfItAbandonsItsVolume`, `TestRebuiltNodeGetsNoSoleReplicaForADay`.
+**Tests.** `TestNodeOnABareMountPointStaysOut`, `TestOldDataUnderTheMountPointStaysOut`, `TestEmptyNodeRejoinsOnANewVolumeOrIfItAbandonsItsVolume`, `TestRebuiltNodeGetsNoSoleReplicaForADay`.
 With processes and bind mounts, one node and then two nodes exited on their bare mount points, and every acknowledged append was readable afterwards.

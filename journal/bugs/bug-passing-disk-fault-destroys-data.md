@@ -35,11 +35,15 @@
 **Wrong guesses.** The first version kept never-synced files without telling the marker, so the next start reported them as damage; `TestSingleReplicaSurvivesCrashesDuringSyncs` caught that.
 It also left torn ranges unmarked in the manifest if the file had a blank slot, so they were served after a restart; `TestStoreMatchesModel` caught that.
 
+The pinned descriptor hid a volume that was mounted over a running node, which the earlier ENOENT had reported by accident. A model that had not written the fix found that.
+The poll of the free space now compares the descriptor with the path, and marks the disk as failed after 3 s (`TestDetachedDirectoryIsReportedAsAFailedDisk`).
+Simulator seed 2616 showed that a skipped file with one torn slot was never read again (`TestSkippedFileWithOneTornSlotIsReloaded`).
+
 A suspected loss was not one: `Open` removes a never-synced segment without a directory sync, and a later process may use its ID again.
 The new file's first sync is preceded by a sync of that directory on every disk, which also makes the removal durable. This is reasoning only.
 
 **Cost.** A damaged file takes its space until the repair, and keeps its replica active. A node with a damaged WAL starts 3 to 20 s later, and so does one whose own files prove a rollback.
-A detached volume stays in use until the node stops.
+A detached volume stays in use, and is reported, until the node stops.
 
 **Limits.** If both reads of the WAL's end return zeros, and the process had not run for 100 ms after those writes, the disk looks like one that lost them.
 A fault that outlasts the wait at a start still quarantines the data, from where `group recover` takes it. A segment that is absent from its directory's listing when the store opens is a gap until the next start.

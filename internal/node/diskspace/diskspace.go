@@ -13,13 +13,14 @@ type Monitor struct {
 	*process.Context
 	Dependencies
 
-	spaces          []space // in the order of Disks.Members
-	growth          diskGrowth
-	shortage        shortage
-	isPolling       []bool
-	isWALOutOfSpace bool
-	storeError      error
-	storeErrTime    time.Duration
+	spaces             []space // in the order of Disks.Members
+	growth             diskGrowth
+	shortage           shortage
+	isPolling          []bool
+	detachedPollCounts []int // consecutive, by disk
+	isWALOutOfSpace    bool
+	storeError         error
+	storeErrTime       time.Duration
 	// measuredBackfillBytes is CatchUp.GetWrittenBytes at the start of the poll that returned the primary's space.
 	measuredBackfillBytes int64
 }
@@ -28,6 +29,7 @@ type Monitor struct {
 func (m *Monitor) Init(context *process.Context, dependencies Dependencies) {
 	m.Context, m.Dependencies = context, dependencies
 	m.spaces, m.isPolling = make([]space, len(m.Disks.Members)), make([]bool, len(m.Disks.Members))
+	m.detachedPollCounts = make([]int, len(m.Disks.Members))
 }
 
 // GetFreeBytes returns the free space of the WAL's disk.

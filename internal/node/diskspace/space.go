@@ -1,6 +1,7 @@
 package diskspace
 
 import (
+	"errors"
 	"time"
 
 	"pacelog/internal/ids"
@@ -17,6 +18,8 @@ const (
 	walReserveDivisor = 4
 	// storeErrorMemory is how long a failed segment write keeps the disk marked as failed.
 	storeErrorMemory = 2 * time.Second
+	// maxDetachedPollCount lets a volume be mounted again without a change of leaders.
+	maxDetachedPollCount = 12
 	// preallocationFactor bounds the space that a segment allocates per written byte.
 	preallocationFactor = 2
 )
@@ -53,7 +56,8 @@ func (m *Monitor) pollSpace(disk int) {
 	var err error
 	backfillBytes, startTime := m.CatchUp.GetWrittenBytes(), m.Now()
 	m.Loop.Go(func() { freeBytes, totalBytes, err = m.Disks.Physical.GetSpace(m.Disks.Members[disk].Path) }, func() {
-		if m.isPolling[disk] = false; err != nil {
+		m.isPolling[disk] = false
+		if m.observeDetachment(disk, err); err != nil && !errors.Is(err, vfs.ErrDetached) {
 			return
 		}
 		m.recordSpace(disk, freeBytes, totalBytes)
@@ -67,6 +71,20 @@ func (m *Monitor) pollSpace(disk int) {
 			m.growth.observeUsage(m.Now(), totalBytes-freeBytes)
 		}
 	})
+}
+
+// observeDetachment marks the disk as failed while its data directory has not been at its path for maxDetachedPollCount polls.
+func (m *Monitor) observeDetachment(disk int, err error) {
+	if !errors.Is(err, vfs.ErrDetached) {
+		m.detachedPollCounts[disk] = 0
+		return
+	}
+	if m.detachedPollCounts[disk]++; m.detachedPollCounts[disk] == maxDetachedPollCount {
+		m.Logger.Error("a data directory is detached; restore its mount before this node restarts", "error", err)
+	}
+	if m.detachedPollCounts[disk] >= maxDetachedPollCount && !vfs.IsOutOfSpace(m.storeError) {
+		m.storeError, m.storeErrTime = err, m.Now()
+	}
 }
 
 // RecordStoreError marks the disk as failed for storeErrorMemory.

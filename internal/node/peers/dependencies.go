@@ -75,6 +75,7 @@ type Rollback interface {
 	GetKnownAddress(p *Peer) string
 	GetKnownIncarnation(p *Peer) ids.Incarnation
 	GetKnownMount(p *Peer) process.Mount
+	IsEarlierDisk(p *Peer, incarnation ids.Incarnation, boots []datadir.Boot) bool
 	IsVerifyingBoot(p *Peer) bool
 	ListBootsFor(p *Peer) []datadir.Boot
 	ObserveSequence(p *Peer, sequence uint64)

@@ -29,6 +29,8 @@ type handshake struct {
 	Mount          process.Mount `json:"mount,omitzero"`
 	ExpectedMount  process.Mount `json:"expected_mount,omitzero"`
 	AbandonsVolume bool          `json:"abandons_volume,omitempty"`
+	// RefusedBootID is a boot of the receiver that lacks ExpectedMount.
+	RefusedBootID uint64 `json:"refused_boot_id,string,omitempty"`
 }
 
 func (t *Table) SendHeartbeat(p *Peer) {
@@ -48,7 +50,7 @@ func (t *Table) SendHeartbeat(p *Peer) {
 	t.Health.GetHealth().Encode(&w)
 	w.PutBool(!t.Health.CanSaveAsFollower())
 	// HasAcceptedBoot may be stale while the peer is silent: it may have accepted another process with this ID.
-	needsHandshake := !p.HasAcceptedBoot || p.LastHeard == 0 || p.Cluster != t.Directory.GetCluster()
+	needsHandshake := !p.HasAcceptedBoot || p.LastHeard == 0 || p.Cluster != t.Directory.GetCluster() || p.refusedBootID != 0
 	w.PutBool(needsHandshake)
 	if needsHandshake {
 		datadir.EncodeBoots(&w, t.Rollback.ListBootsFor(p))
@@ -56,6 +58,7 @@ func (t *Table) SendHeartbeat(p *Peer) {
 			Description: t.Directory.DescribeSelf(), IsCopy: t.Rollback.WasCopy(), Lineage: t.Directory.GetIdentity().Lineage,
 			MaxClusterVersion: t.GetMaxClusterVersion(),
 			Mount:             t.Config.GetMount(), ExpectedMount: t.Rollback.GetKnownMount(p), AbandonsVolume: t.Config.AbandonsVolume,
+			RefusedBootID: p.refusedBootID,
 		}
 		if p.BootID != 0 && p.Cluster == 0 && t.Metadata.MayShareBootstrap(p) {
 			own.Bootstrap = t.Directory.GetIdentity().Bootstrap
@@ -92,7 +95,7 @@ func (t *Table) handleHeartbeat(p *Peer, bootID uint64, peerVersion version.Clus
 		return
 	}
 	p.lastReceipt = t.Now()
-	if !t.checkMounts(p, cluster, &received) || !t.checkLineage(p, cluster, boots != nil, received.Lineage) {
+	if !t.checkMounts(p, cluster, &received, boots) || !t.checkLineage(p, cluster, boots != nil, received.Lineage) {
 		return
 	}
 	if contradictedBootID == t.Directory.GetBoot().ID {
@@ -132,16 +135,27 @@ func (t *Table) handleHeartbeat(p *Peer, bootID uint64, peerVersion version.Clus
 	}
 }
 
-// checkMounts keeps a node without a cluster out of one that knows it with a volume which is not mounted now.
-func (t *Table) checkMounts(p *Peer, cluster ids.Cluster, received *handshake) bool {
+// checkMounts keeps a node out whose volume is not mounted, if it has no cluster or runs on old data under the mount point.
+// A data directory that was moved there has neither. boots is nil without a handshake.
+func (t *Table) checkMounts(p *Peer, cluster ids.Cluster, received *handshake, boots []datadir.Boot) bool {
 	own := t.Config.GetMount()
-	if cluster != 0 && t.Directory.GetCluster() == 0 && !t.Config.AbandonsVolume && own.IsBareMountPointOf(received.ExpectedMount) {
-		t.Events.RefuseStart(fmt.Errorf("data directory %s holds no data of the cluster, and its volume seems not to be mounted: node %d knows "+
+	isOwnBootRefused := received.RefusedBootID == t.Directory.GetBoot().ID ||
+		cluster != 0 && t.Directory.GetCluster() == 0 && !t.Config.AbandonsVolume && own.IsBareMountPointOf(received.ExpectedMount)
+	if isOwnBootRefused {
+		t.Events.RefuseStart(fmt.Errorf("data directory %s holds no current data of the cluster, and its volume seems not to be mounted: node %d knows "+
 			"it with directory %s of a file system at %s, but it has %s at %s; mount the volume, or add --abandon-volume if the node "+
 			"is to rebuild its replicas here", t.Config.DataDirectory, p.ID, received.ExpectedMount.Root, received.ExpectedMount.Point, own.Root, own.Point))
 		return false
 	}
-	return cluster != 0 || t.Directory.GetCluster() == 0 || received.AbandonsVolume || !received.Mount.IsBareMountPointOf(t.Rollback.GetKnownMount(p))
+	if boots == nil || t.Directory.GetCluster() == 0 || received.AbandonsVolume || !received.Mount.IsBareMountPointOf(t.Rollback.GetKnownMount(p)) ||
+		cluster != 0 && !t.Rollback.IsEarlierDisk(p, received.Description.Incarnation, boots) {
+		return true
+	}
+	if bootID := boots[len(boots)-1].ID; p.refusedBootID != bootID {
+		p.refusedBootID = bootID
+		t.SendHeartbeat(p)
+	}
+	return false
 }
 
 // acceptBoot checks a peer's new boot against its recorded WAL position.
@@ -156,7 +170,7 @@ func (t *Table) acceptBoot(p *Peer, received handshake, boots []datadir.Boot) bo
 	p.LastHeard, p.HasAcceptedBoot = 0, false
 	t.updateLiveness(p)
 	p.BootID, p.Description, p.isExcluded = current.ID, description, false
-	p.maxClusterVersion = received.MaxClusterVersion
+	p.maxClusterVersion, p.refusedBootID = received.MaxClusterVersion, 0
 	p.Link.Incarnation = description.Incarnation
 	p.Link.Session++
 	t.Rollback.RecordMount(p, received.Mount)

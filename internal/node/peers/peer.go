@@ -33,8 +33,10 @@ var Registry attachment.Registry
 // Peer is another node. Liveness is tracked here, once per pair of nodes, so an idle group costs nothing.
 // Other packages only read its fields, except for those of Link that consensus and the read rounds own.
 type Peer struct {
-	ID   ids.Node
-	Link raft.Link
+	// refusedBootID is a boot on the bare mount point of its volume, or 0.
+	refusedBootID uint64
+	ID            ids.Node
+	Link          raft.Link
 	// BootID is the peer's current boot, once its history has passed Rollback.CheckBoot. Frames of any other boot
 	// are dropped.
 	BootID          uint64

@@ -195,12 +195,7 @@ func (l *storeLoader) loadSegment(id int64) error {
 	for _, intact := range added.Subtract(invalid) {
 		l.overlayExtent(extent{intact, loaded.marks, file})
 	}
-	for _, failed := range invalid {
-		// Only a power loss during the sync, or the wrong bytes of a read, explain it.
-		for _, part := range failed.intersect(added).Subtract(l.listSuspended()) {
-			l.suspended = append(l.suspended, suspendedExtent{extent{Range: part, file: file}, true})
-		}
-	}
+	l.suspendInvalidPending(file, SubtractRanges(invalid, []Range{{0, added.Start}}))
 	if l.hasExtent(file) {
 		if file.hasUnreadSlot {
 			l.partlyReadFiles = append(l.partlyReadFiles, file)
@@ -209,14 +204,6 @@ func (l *storeLoader) loadSegment(id int64) error {
 		l.evictIndexes()
 	}
 	return nil
-}
-
-// listSuspended returns the suspended ranges in order.
-func (l *storeLoader) listSuspended() (ranges []Range) {
-	for _, current := range l.suspended {
-		ranges = insertSorted(ranges, current.Range)
-	}
-	return ranges
 }
 
 // suspendDamagedExtents reads one span of each, and leaves those served whose damage has passed.

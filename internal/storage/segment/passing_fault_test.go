@@ -227,3 +227,14 @@ func TestDroppedFileDoesNotReturn(t *testing.T) {
 	fs.PowerCycle()
 	require.Empty(t, openStore(t, fs).GetCoverage().Written)
 }
+
+func TestSkippedFileWithOneTornSlotIsReloaded(t *testing.T) {
+	fs, log := memfs.New(1), generateLog(1, 2)
+	writeAndSync(t, openStore(t, fs), log.Batches)
+	require.NoError(t, fs.FlipBit(directory+"/0000000000.seg", 100))
+	passingFaults["zeros"](fs, ".seg")
+	store := openStore(t, fs)
+	endFaults(fs)
+	reloadFiles(t, store)
+	requireContent(t, store, log)
+}

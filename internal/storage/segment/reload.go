@@ -9,7 +9,7 @@ import (
 // Open may have read less of a file than it holds: nothing of a skipped file, and only the older state of one with an unread
 // slot. The fault may pass, so a store that has gaps reads those files again.
 
-// ReloadFile reads the header of one such file, and serves what Open has missed if both slots are valid now.
+// ReloadFile reads the header of one such file, and serves what Open has missed.
 func (s *Store) ReloadFile() (usage vfs.Usage, err error) {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
@@ -27,7 +27,7 @@ func (s *Store) ReloadFile() (usage vfs.Usage, err error) {
 	var loaded *header
 	var invalid []Range
 	err = s.useSegment(id, &usage, func(file dataFile) (err error) {
-		if loaded, err = file.loadHeader(); err != nil || !loaded.isCompared || loaded.pendingPosition == 0 {
+		if loaded, err = file.loadHeader(); err != nil || loaded.pendingPosition == 0 {
 			return err
 		}
 		if invalid, err = file.findInvalidPending(loaded); err != nil {
@@ -35,7 +35,7 @@ func (s *Store) ReloadFile() (usage vfs.Usage, err error) {
 		}
 		return file.sync()
 	})
-	if err != nil || !loaded.isCompared || loaded.isEmpty() {
+	if err != nil || loaded.isEmpty() {
 		return usage, err
 	}
 	if err = s.syncDirectory(&usage); err == nil {
@@ -44,28 +44,49 @@ func (s *Store) ReloadFile() (usage vfs.Usage, err error) {
 	return usage, err
 }
 
-// addReloadedFile requires the mutex.
+// addReloadedFile requires the mutex. It only fills gaps, and sets no marks, because the store may have compacted since.
 func (s *Store) addReloadedFile(id int64, loaded *header, invalid []Range) {
+	file, isSkipped := &segmentFile{id: id, isSealed: true}, slices.Contains(s.skippedIDs, id)
 	added := Range{max(loaded.Start, loaded.replacedEnd), loaded.End}
-	file := &segmentFile{id: id, isSealed: true}
-	if index := slices.IndexFunc(s.partlyReadFiles, func(other *segmentFile) bool { return other.id == id }); index >= 0 {
-		if file = s.partlyReadFiles[index]; loaded.End < file.written.End {
+	if !isSkipped {
+		index := slices.IndexFunc(s.partlyReadFiles, func(other *segmentFile) bool { return other.id == id })
+		if index < 0 || loaded.End < s.partlyReadFiles[index].written.End {
 			return
 		}
+		file = s.partlyReadFiles[index]
 		added.Start = max(added.Start, file.written.End)
-		s.partlyReadFiles, file.hasUnreadSlot, file.isInManifest = slices.Delete(s.partlyReadFiles, index, index+1), false, false
-	} else if index := slices.Index(s.skippedIDs, id); index >= 0 && len(invalid) == 0 {
-		s.skippedIDs = slices.Delete(s.skippedIDs, index, index+1)
-	} else {
+	}
+	var missing []Range
+	if !added.isEmpty() {
+		missing = added.Subtract(s.GetCoverage().Written)
+	}
+	intact := SubtractRanges(missing, invalid)
+	if isSkipped && len(intact) == 0 {
 		return
 	}
-	file.written, file.durable = loaded.layout, loaded.layout
-	// Only gaps are filled, and without marks: the store may have compacted since.
-	for _, part := range SubtractRanges(added.Subtract(invalid), s.GetCoverage().Written) {
+	s.skippedIDs = slices.DeleteFunc(s.skippedIDs, func(other int64) bool { return other == id })
+	s.forgetPartlyReadFile(file)
+	file.written, file.durable, file.hasUnreadSlot, file.isInManifest = loaded.layout, loaded.layout, !loaded.isCompared, false
+	if file.hasUnreadSlot {
+		s.partlyReadFiles = append(s.partlyReadFiles, file)
+	}
+	for _, part := range intact {
 		s.overlayExtent(extent{Range: part, file: file})
 	}
-	if s.retireIfUnused(file); s.hasExtent(file) {
+	s.suspendInvalidPending(file, SubtractRanges(missing, intact))
+	if s.hasExtent(file) {
 		s.markRecentlyUsed(file)
+	}
+}
+
+// suspendInvalidPending takes announced ranges that fail verification, after a power loss during their sync or by the wrong
+// bytes of a read. It omits those of other files, so that the manifest's entries stay disjoint. It requires the mutex.
+func (s *Store) suspendInvalidPending(file *segmentFile, invalid []Range) {
+	for _, current := range s.suspended {
+		invalid = SubtractRanges(invalid, []Range{current.Range})
+	}
+	for _, part := range invalid {
+		s.suspended = append(s.suspended, suspendedExtent{extent{Range: part, file: file}, true})
 	}
 }
 

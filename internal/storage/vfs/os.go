@@ -114,7 +114,7 @@ func (o *osFS) GetSpace(path string) (freeBytes, totalBytes int64, err error) {
 	}); err != nil {
 		return 0, 0, err
 	}
-	return int64(status.Bavail * getBlockBytes(&status)), int64(status.Blocks * getBlockBytes(&status)), nil
+	return int64(status.Bavail * getBlockBytes(&status)), int64(status.Blocks * getBlockBytes(&status)), o.checkAttached(path)
 }
 
 // osFile holds the methods that all platforms share.

@@ -1,6 +1,8 @@
 package vfs
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,6 +19,23 @@ func NewPinnedOS(directories []*os.File) FS {
 		pinned.roots = append(pinned.roots, pinnedRoot{filepath.Clean(directory.Name()), int(directory.Fd())})
 	}
 	return &pinned
+}
+
+// ErrDetached accompanies the valid results of GetSpace for a pinned directory whose path names another one, or none. The
+// next process would not find the files that this one writes.
+var ErrDetached = errors.New("the directory in use is no longer at its path; its volume was unmounted, or another was mounted over it")
+
+// checkAttached returns ErrDetached or nil.
+func (o *osFS) checkAttached(path string) error {
+	directory, name := o.resolvePath(path)
+	var pinned, current unix.Stat_t
+	if name != "." || directory == unix.AT_FDCWD || unix.Fstat(directory, &pinned) != nil {
+		return nil
+	}
+	if err := unix.Stat(path, &current); errors.Is(err, unix.ENOENT) || err == nil && (current.Dev != pinned.Dev || current.Ino != pinned.Ino) {
+		return &fs.PathError{Op: "stat", Path: path, Err: ErrDetached}
+	}
+	return nil
 }
 
 type pinnedRoot struct {

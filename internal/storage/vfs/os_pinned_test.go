@@ -20,8 +20,13 @@ func TestPinnedFileSystemStaysOnADetachedDirectory(t *testing.T) {
 	defer lock.Close()
 	files := vfs.NewPinnedOS([]*os.File{lock})
 	require.NoError(t, vfs.WriteSmallFile(files, mountPoint+"/first", []byte("content")))
+	_, _, err = files.GetSpace(mountPoint)
+	require.NoError(t, err)
 	require.NoError(t, os.Rename(mountPoint, volume))
 	require.NoError(t, os.Mkdir(mountPoint, 0o700))
+	_, totalBytes, err := files.GetSpace(mountPoint)
+	require.ErrorIs(t, err, vfs.ErrDetached)
+	require.Positive(t, totalBytes)
 
 	content, err := vfs.ReadSmallFile(files, mountPoint+"/first")
 	require.NoError(t, err)
