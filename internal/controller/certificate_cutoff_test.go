@@ -62,3 +62,12 @@ func TestCommandOfAnExpiredLoginIsRefused(t *testing.T) {
 	require.NotNil(t, refusal)
 	require.Equal(t, CodeForbidden, refusal.Code)
 }
+
+func TestRestoreByAUserRaisesNoCutoff(t *testing.T) {
+	t.Parallel()
+	command := Command{Caller: &Caller{User: "clerk"}, Restore: &RestoreStep{BackupID: "backup", Finish: &FinishRestore{Settings: buildCutoffSetting(2022)}}}
+	_, refusal := Plan(newRestoringCatalog(t, nil), View{}, command)
+	require.NotNil(t, refusal)
+	require.Contains(t, refusal.Message, "with the admin certificate")
+	require.True(t, applyCommand(t, newRestoringCatalog(t, buildCutoffSetting(2022)), command).Restore.IsFinished)
+}

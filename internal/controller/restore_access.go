@@ -14,6 +14,11 @@ func planRestoreAccess(catalog *Catalog, view View, step *RestoreStep, caller *C
 	case step.Topic != nil || catalog.Restore.CheckRunning(step.BackupID) != nil:
 	case step.Finish != nil:
 		if saved, err := time.Parse(time.RFC3339, step.Finish.Settings[AdminCertificateCutoffSetting]); err == nil {
+			if caller != nil && caller.User != "" && saved.After(catalog.Settings.AdminCertificateCutoff) {
+				return nil, newError(CodeConflict, "the backup revokes the admin certificates before %[1]s, which may include this cluster's own; "+
+					"repeat the restore with the admin certificate, or after pacelog cluster config %[2]s=%[1]s",
+					saved.UTC().Format(time.RFC3339), AdminCertificateCutoffSetting)
+			}
 			// The cluster's own settings take precedence over the backup's, so the cutoff becomes one of those.
 			adjusted := *catalog
 			adjusted.SettingOverrides = maps.Clone(catalog.SettingOverrides)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -256,4 +257,34 @@ func TestDenialOfAnUnknownUserReachesNoLeaderBeforeFinalization(t *testing.T) {
 	results := exchange[*kmsg.CreateACLsResponse](h.connect(), request).Results
 	require.Contains(t, *results[0].ErrorMessage, "needs cluster version 6")
 	requireCode(t, nil, results[1].ErrorCode) // the leader would have refused the whole command
+}
+
+// confirmationHookNode runs a function while the coordinator waits for the confirmation of a write's partitions.
+type confirmationHookNode struct {
+	*fakeNode
+	onConfirmation atomic.Pointer[func()]
+}
+
+func (n *confirmationHookNode) ConfirmTopics(topics []*controller.Topic, isUrgent bool, done func(node.TopicConfirmation)) {
+	if hook := n.onConfirmation.Swap(nil); hook != nil {
+		(*hook)()
+	}
+	n.fakeNode.ConfirmTopics(topics, isUrgent, done)
+}
+
+func TestOffsetWriteWhoseRightEndsDuringItsWaitChangesNothing(t *testing.T) {
+	deletion := &kmsg.OffsetDeleteRequest{Group: testGroup, Topics: []kmsg.OffsetDeleteRequestTopic{{Topic: testTopic, Partitions: []kmsg.OffsetDeleteRequestTopicPartition{{}}}}}
+	for _, request := range []kmsg.Request{(&consumer{generation: -1}).newCommit(8), deletion} {
+		hooked := &confirmationHookNode{}
+		h := startSecureHarness(t, func(n *fakeNode, config *Config) { hooked.fakeNode, config.Node = n, hooked })
+		h.addACL(auth.Consume, controller.ConsumerGroupResource, false)
+		h.addACL(auth.Consume, controller.TopicResource, false)
+		operator, c := h.newAdminConsumer(), h.connectAsUser()
+		requireCode(t, nil, operator.commit(7))
+		hooked.onConfirmation.Store(new(func() { h.addACL(auth.Consume, controller.ConsumerGroupResource, true) }))
+		c.send(request)
+		_, _ = c.ReadFrame() // a refusal, or a closed connection
+		require.Nil(t, hooked.onConfirmation.Load())
+		operator.requireOffset(7)
+	}
 }

@@ -42,7 +42,7 @@ type Node interface {
 	AllocateProducerID() int64
 	GetTransactions() node.Transactions
 	GetReport(includeReplica func(ids.Group) bool, done func(*node.Report))
-	DeleteRecords(group ids.Group, offset int64, openTime time.Duration, done func(error))
+	DeleteRecordsIfPermitted(group ids.Group, offset int64, openTime time.Duration, checkAccess func() error, done func(error))
 }
 
 // Config describes a Server.

@@ -34,7 +34,7 @@ func (c *call) handleDeleteRecords(request *kmsg.DeleteRecordsRequest) *kmsg.Del
 				continue
 			}
 			deleteRecords := func(done func(error)) {
-				c.server.node.DeleteRecords(group, requested.Offset, c.versions.openTime, done)
+				c.server.node.DeleteRecordsIfPermitted(group, requested.Offset, c.versions.openTime, c.permit.Check, done)
 			}
 			startOperation(&deletions, deleteRecords, func(err error) {
 				if errors.Is(err, node.ErrOutdatedConnection) {

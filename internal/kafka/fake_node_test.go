@@ -145,7 +145,7 @@ func (n *fakeNode) ConfirmLiveness(nodes []ids.Node, done func(error)) {
 
 func (n *fakeNode) AllocateProducerID() int64 { return n.producerID.Add(1) }
 
-func (n *fakeNode) DeleteRecords(_ ids.Group, _ int64, _ time.Duration, done func(error)) {
+func (n *fakeNode) DeleteRecordsIfPermitted(_ ids.Group, _ int64, _ time.Duration, _ func() error, done func(error)) {
 	done(node.ErrOffsetOutOfRange)
 }
 

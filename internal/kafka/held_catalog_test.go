@@ -72,10 +72,10 @@ func (l laggingTransactions) AddGroups(request transactions.AddRequest, done fun
 }
 
 func (l laggingTransactions) AbortTransaction(id ids.Group, _ transactions.Producer, done func(error)) {
-	l.node.DeleteRecords(id, 0, 0, done)
+	l.node.DeleteRecordsIfPermitted(id, 0, 0, nil, done)
 }
 
-func (n *laggingNode) DeleteRecords(id ids.Group, _ int64, _ time.Duration, done func(error)) {
+func (n *laggingNode) DeleteRecordsIfPermitted(id ids.Group, _ int64, _ time.Duration, _ func() error, done func(error)) {
 	if n.isSealed(id) {
 		done(node.ErrUnknownGroup)
 	} else {

@@ -151,7 +151,7 @@ func (c *call) initTransactionalProducer(request *kmsg.InitProducerIDRequest) (t
 		return transactions.NoProducer, err
 	}
 	init := transactions.InitRequest{
-		ID: *request.TransactionalID, Expected: transactions.NoProducer, Owner: c.principal.Owner,
+		ID: *request.TransactionalID, Expected: transactions.NoProducer, Owner: c.principal.Owner, Permit: c.permit,
 		Timeout: time.Duration(request.TransactionTimeoutMillis) * time.Millisecond,
 	}
 	if c.version >= 3 {
@@ -167,7 +167,7 @@ func (c *call) initTransactionalProducer(request *kmsg.InitProducerIDRequest) (t
 }
 
 func (c *call) addGroups(transactionalID string, producer transactions.Producer, groups []ids.Group) error {
-	add := transactions.AddRequest{ID: transactionalID, Producer: producer, Groups: groups, ConnectionTime: c.versions.openTime}
+	add := transactions.AddRequest{ID: transactionalID, Producer: producer, Groups: groups, ConnectionTime: c.versions.openTime, Permit: c.permit}
 	_, err := awaitResult(c.ctx, func(done func(struct{}, error)) {
 		c.server.node.GetTransactions().AddGroups(add, func(err error) { done(struct{}{}, err) })
 	})
@@ -232,7 +232,7 @@ var errOutdatedEndTxn = errors.New("the producer has used a newer connection, so
 func (c *call) handleEndTxn(request *kmsg.EndTxnRequest) error {
 	end := transactions.EndRequest{
 		ID: request.TransactionalID, Producer: transactions.Producer{ID: request.ProducerID, Epoch: request.ProducerEpoch},
-		IsCommit: request.Commit, BumpsEpoch: c.version >= minBumpingEndTxnVersion, ConnectionTime: c.versions.openTime,
+		IsCommit: request.Commit, BumpsEpoch: c.version >= minBumpingEndTxnVersion, ConnectionTime: c.versions.openTime, Permit: c.permit,
 	}
 	next, err := transactions.NoProducer, c.checkTransactionalID(auth.Produce, end.ID)
 	if err == nil {

@@ -121,7 +121,11 @@ func (n *Node) StartLookup(lookup *Lookup) { n.reads.StartLookup(lookup) }
 func (n *Node) Read(request *ReadRequest) { n.reads.Read(request) }
 
 func (n *Node) DeleteRecords(id ids.Group, offset int64, openTime time.Duration, done func(error)) {
-	n.retention.DeleteRecords(id, offset, openTime, done)
+	n.DeleteRecordsIfPermitted(id, offset, openTime, nil, done)
+}
+
+func (n *Node) DeleteRecordsIfPermitted(id ids.Group, offset int64, openTime time.Duration, checkAccess func() error, done func(error)) {
+	n.retention.DeleteRecords(id, offset, openTime, checkAccess, done)
 }
 
 func (n *Node) CompactGroup(id ids.Group, retainBytes int64, done func(error)) {

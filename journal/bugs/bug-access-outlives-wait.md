@@ -13,6 +13,7 @@ Open connections outlived an admin certificate's expiry and the removal of a cli
 |---|---|
 | A response that reveals something | Before its first byte, in the router and in `dispatch`; before each further page of a tail |
 | An append | Before each attempt on the leader's loop. From cluster version 6, a forwarded one carries its caller |
+| DeleteRecords, an offset's commit or deletion, a step of a transaction | After the last wait before its write. A tester showed that the first fix let a waiting DeleteRecords delete a later record |
 | A command | Before each attempt, and on the metadata leader, which now checks the expiry too |
 | Any other admin operation | After its body, and before each call to a node |
 
@@ -24,7 +25,7 @@ it answers "unavailable", and the front end decides on the retry. It ignores a c
 **Cost.** With authentication, one allocation per request or produced topic, and a few map lookups per attempt; the ACLs are read again only after a change of the catalog. A Kafka request that outlasts its token, such as a long poll, loses its connection.
 Withdrawing a key or an authority now disconnects its clients.
 
-**Open.** A Kafka request that writes through a coordinator is checked before its wait for that coordinator and before its response, not at the write.
+**Open.** An admin call to another node, such as a compaction or a transfer, is checked when it is sent and not on that node. Neither is an operator's abort of a transaction checked again.
 
 **Tests.** `TestReadWhoseRightEndsDuringItsWaitSendsNothing`, `TestReadWhoseLoginEndsDuringItsWaitIsUnauthenticated`, `TestAppendWhoseRightEndsOnItsWayIsUnwritten`, `TestQueuedAppendIsNotWrittenOnceItsAccessHasEnded`,
-`TestHeldAppendLosesItsPermitWithTheRight`, `TestResponseIsWithheldIfItsRightEndsDuringItsWait`, `TestEveryRouteRefusesARightThatEndsDuringTheBody`, `TestCommandOfAnExpiredLoginIsRefused`, `TestAdminCertificateEndsWithItsValidity`, `TestRemovedAuthorityEndsTheLoginOfAnOpenConnection`.
+`TestDeleteRecordsWhoseAccessHasEndedDeletesNothing`, `TestOffsetWriteWhoseRightEndsDuringItsWaitChangesNothing`, `TestRequestWhoseAccessHasEndedFencesNoTransaction`, `TestHeldAppendLosesItsPermitWithTheRight`, `TestResponseIsWithheldIfItsRightEndsDuringItsWait`, `TestEveryRouteRefusesARightThatEndsDuringTheBody`, `TestCommandOfAnExpiredLoginIsRefused`, `TestAdminCertificateEndsWithItsValidity`, `TestRemovedAuthorityEndsTheLoginOfAnOpenConnection`.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -26,7 +27,7 @@ func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, isClosedB
 	p.mutex.Lock()
 	g, code := p.findGroup(ctx, groupID)
 	if code == 0 {
-		code = g.checkTopics(checkTopic)
+		code = cmp.Or(checkPermit(ctx), g.checkTopics(checkTopic))
 	}
 	switch {
 	case code != 0:

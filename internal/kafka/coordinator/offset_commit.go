@@ -140,7 +140,7 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	} else {
 		code = g.checkCommitter(request)
 	}
-	if code == 0 && !g.hasRoom(addedBytes) {
+	if code = cmp.Or(checkPermit(ctx), code); code == 0 && !g.hasRoom(addedBytes) {
 		code = kerr.InvalidCommitOffsetSize.Code
 	}
 	if code != 0 {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -42,7 +43,7 @@ func (c *Coordinator) DeleteOffsets(
 			evict()
 		}
 	}
-	if code != 0 {
+	if code = cmp.Or(checkPermit(ctx), code); code != 0 {
 		p.mutex.Unlock()
 		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
 	}

@@ -74,7 +74,11 @@ func (p *offsetsPartition) lockWhenLoaded(ctx context.Context) int16 {
 		p.mutex.Unlock()
 		return kerr.NotCoordinator.Code
 	}
-	return 0
+	code := checkPermit(ctx)
+	if code != 0 {
+		p.mutex.Unlock()
+	}
+	return code
 }
 
 // confirmTerm returns the log's position once a majority has confirmed that this node leads in the term.

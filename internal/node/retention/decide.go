@@ -176,9 +176,13 @@ func (p *Planner) proposeRetention(g *group.Group, proposed replica.Retention, d
 // DeleteRecords, on the leader, commits a log start of at least offset; -1 means the log end. openTime is the loop's
 // time at which the request's connection was opened. A delayed request for -1 would delete what was appended after
 // its repetition, so it is refused if another connection or another leader may have deleted records since then.
-func (p *Planner) DeleteRecords(id ids.Group, offset int64, openTime time.Duration, done func(error)) {
+// checkAccess, unless it is nil, follows the wait for the leader's confirmation. Its error becomes ErrUnavailable.
+func (p *Planner) DeleteRecords(id ids.Group, offset int64, openTime time.Duration, checkAccess func() error, done func(error)) {
 	p.Loop.Post(func() {
 		p.Access.ConfirmLeader(id, func(g *group.Group, err error) {
+			if err == nil && checkAccess != nil && checkAccess() != nil {
+				err = nodeerr.ErrUnavailable
+			}
 			if err != nil {
 				done(err)
 				return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/node/appends"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/replica"
@@ -18,7 +19,9 @@ type request struct {
 	// attempt applies the request. After ErrMarkersPending it runs again, once the markers are written.
 	attempt   func(*partition, *entry) (isChanged bool, err error)
 	createsID bool
-	done      func(error)
+	// permit, unless it is nil, is checked before each attempt, which may follow the load of the state or a wait for markers.
+	permit appends.Permit
+	done   func(error)
 
 	deadline   time.Duration
 	hasWritten bool
@@ -65,7 +68,7 @@ func (s *Service) startRequest(r *request) {
 func (s *Service) postRequest(r *request) { s.Loop.Post(func() { s.startRequest(r) }) }
 
 func (p *partition) attemptRequest(r *request) {
-	if !p.isCurrent() {
+	if !p.isCurrent() || r.permit != nil && r.permit.Check() != nil { // the front end answers the retry
 		r.done(nodeerr.ErrNotLeader)
 		return
 	}
@@ -136,6 +139,7 @@ type InitRequest struct {
 	Expected Producer // NoProducer for a new client
 	Owner    uint64   // as in appends.Request
 	Timeout  time.Duration
+	Permit   appends.Permit // may be nil
 }
 
 // InitProducer returns once the previous producer is fenced in every group, and its transaction has ended there. Any
@@ -147,7 +151,7 @@ func (s *Service) InitProducer(init InitRequest, done func(Producer, error)) {
 	}
 	granted := NoProducer
 	s.postRequest(&request{
-		id: init.ID, createsID: true, done: func(err error) { done(granted, err) },
+		id: init.ID, permit: init.Permit, createsID: true, done: func(err error) { done(granted, err) },
 		attempt: func(p *partition, e *entry) (isChanged bool, err error) {
 			if granted == NoProducer {
 				if !e.isOngoing() && p.isDiskFull() {
@@ -170,13 +174,14 @@ type AddRequest struct {
 	ID             string
 	Producer       Producer
 	Groups         []ids.Group
-	ConnectionTime time.Duration // as in EndRequest
+	ConnectionTime time.Duration  // as in EndRequest
+	Permit         appends.Permit // may be nil
 }
 
 // AddGroups returns once the transaction durably lists the groups, and the previous one has ended in all of its own.
 // Until then, a batch of this transaction could be taken for one of the previous. Goroutines are as for InitProducer.
 func (s *Service) AddGroups(add AddRequest, done func(error)) {
-	s.postRequest(&request{id: add.ID, done: done, attempt: func(p *partition, e *entry) (bool, error) {
+	s.postRequest(&request{id: add.ID, permit: add.Permit, done: done, attempt: func(p *partition, e *entry) (bool, error) {
 		if add.Producer == e.producer {
 			e.connectionTime = max(e.connectionTime, add.ConnectionTime)
 		}
@@ -216,6 +221,7 @@ type EndRequest struct {
 	// connection than the ID's latest gets nodeerr.ErrOutdatedConnection, and cannot end the next transaction. So does one
 	// from a connection that may have been given up in an earlier term.
 	ConnectionTime time.Duration
+	Permit         appends.Permit // may be nil
 }
 
 // isConnectionOutdated reports whether end may have been repeated on a newer connection, and could now affect a later transaction.
@@ -233,7 +239,7 @@ func (p *partition) isConnectionOutdated(e *entry, end EndRequest) bool {
 func (s *Service) EndTransaction(end EndRequest, done func(Producer, error)) {
 	next := NoProducer
 	s.postRequest(&request{
-		id: end.ID, done: func(err error) { done(next, err) },
+		id: end.ID, permit: end.Permit, done: func(err error) { done(next, err) },
 		attempt: func(p *partition, e *entry) (bool, error) {
 			if !end.BumpsEpoch && (end.Producer == e.producer || e.hasTimedOut(end.Producer)) {
 				if p.isConnectionOutdated(e, end) {
