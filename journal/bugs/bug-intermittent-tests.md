@@ -32,6 +32,12 @@ such as `not ready`, `did not answer` and `no leader answered`.
 
 Nothing is changed. A timeout above 1 s would delay every failover after a power loss, and retries would let the tests accept a needless election.
 
+## F08: the first round had no bound
+
+**Cause.** The load ran at its full rate until a poll had seen enough appends in every partition. On seven shared cores, the first round stored 499 MB instead of about 40, so the second was not five times as large.
+
+**Fix.** A partition slows down by itself at its share of the first round. The sizes and assertions are unchanged.
+
 ## F03 on a slow disk: open
 
 **Cause.** If a node's fastest WAL write takes over 2 ms, compaction without a debt gets 256 KiB/s for as long as a backfill lasts, its pauses included. With 3 ms added to

@@ -58,6 +58,7 @@ type options struct {
 	rate, producerCount, recordBytes int
 	memoryLimit                      string
 	topicConfig, settings            map[string]string
+	fullRateCount                    int64 // see history.Config
 }
 
 // compactedTopic makes compaction run every few seconds at the default load.
@@ -101,7 +102,7 @@ func startCluster(t *testing.T, o options) *cluster {
 	topic := api.CreateTopicRequest{Name: loadTopic, GroupCount: cmp.Or(o.groupCount, 3), Config: maps.Clone(o.topicConfig)}
 	c.CreateTopic(topic)
 	config := history.NewConfig(topic, cmp.Or(o.rate, 300))
-	config.ProducerCount, config.RecordBytes = o.producerCount, o.recordBytes
+	config.ProducerCount, config.RecordBytes, config.FullRateCount = o.producerCount, o.recordBytes, o.fullRateCount
 	for _, member := range c.Nodes {
 		c.nodes = append(c.nodes, member.ID)
 		config.Servers = append(config.Servers, history.Server{ID: member.ID, KafkaAddress: member.KafkaAddress, HTTPAddress: member.HTTPAddress})

@@ -157,13 +157,17 @@ func TestF07DeafLeaderStepsDown(t *testing.T) {
 
 func TestF08RestartDoesNotReadRetainedData(t *testing.T) {
 	const groupCount = 100
-	c := startCluster(t, options{isEmulated: true, isLong: true, groupCount: groupCount, producerCount: 1, rate: 1000, recordBytes: largeRecordBytes, memoryLimit: smallMemory})
+	c := startCluster(t, options{
+		isEmulated: true, isLong: true, groupCount: groupCount, producerCount: 1, rate: 1000, recordBytes: largeRecordBytes, memoryLimit: smallMemory,
+		fullRateCount: 26, // a slow host must not enlarge the first round
+	})
 	const restarted = ids.Node(3)
 	var readBytes, storedBytes [2]int64
 	for round, appendCount := range []int64{2500, 25000} {
 		c.recorder.SetRate(1000)
 		c.waitForReport(restarted, "has the data", func(*node.Report) bool { return c.recorder.GetAcknowledgedCount() > appendCount })
 		c.recorder.SetRate(10)
+		c.recorder.SetFullRateCount(0)
 		c.waitUntilInStep()
 		c.Kill(restarted)
 		c.waitForReport(1, "knows all leaders", func(report *node.Report) bool {

@@ -108,7 +108,7 @@ func (p *partitionRecorder) runKafkaProducer(lifetime, load context.Context, pro
 	var sequence int32
 	var schedule pacer
 	for drain.Err() == nil && (load.Err() == nil || len(pending) > 0) {
-		rate := float64(p.rate.Load()) / float64(len(p.partitions)*p.config.ProducerCount)
+		rate := p.getRate() / float64(p.config.ProducerCount)
 		for len(pending) < windowLength && load.Err() == nil && schedule.takeDue(rate) {
 			id, records := p.createAppend(producer)
 			pending = append(pending, pendingBatch{id: id, request: p.NewProduceRequest(producerID, sequence, appendTimeout, records...)})
@@ -165,7 +165,7 @@ func (p *partitionRecorder) sendBatches(connection *Connection, pending []pendin
 func (p *partitionRecorder) runNamedProducer(load context.Context, producer int32) {
 	var schedule pacer
 	for retry.Sleep(load, time.Until(schedule.nextTime)) {
-		if !schedule.takeDue(float64(p.rate.Load()) / float64(len(p.partitions)*namedProducerPeriod)) {
+		if !schedule.takeDue(p.getRate() / namedProducerPeriod) {
 			continue
 		}
 		id, records := p.createAppend(producer)

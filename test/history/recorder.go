@@ -47,6 +47,8 @@ type Config struct {
 	RetentionBytes int64
 	// Rate is the Kafka appends per second over all partitions. Named HTTP producers add up to a twentieth.
 	Rate int
+	// FullRateCount, unless 0, is the acknowledged appends from which a partition gets its share of at most minRate.
+	FullRateCount int64
 	// ProducerCount is the Kafka producers per partition; the default is 2.
 	ProducerCount int
 	// RecordBytes is about the size of a value; the default is 1,000.
@@ -76,6 +78,7 @@ type Recorder struct {
 	httpClient *http.Client
 
 	rate              atomic.Int64
+	fullRateCount     atomic.Int64
 	acknowledgedCount atomic.Int64
 	stopLoad          context.CancelFunc
 	stopAll           context.CancelFunc
@@ -106,6 +109,7 @@ func Start(config Config) *Recorder {
 	r := &Recorder{config: config, startTime: time.Now()}
 	r.httpClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: config.PartitionCount + 1}}
 	r.SetRate(config.Rate)
+	r.SetFullRateCount(config.FullRateCount)
 	var lifetime, load context.Context
 	lifetime, r.stopAll = context.WithCancel(context.Background())
 	load, r.stopLoad = context.WithCancel(lifetime)
@@ -131,6 +135,21 @@ func Start(config Config) *Recorder {
 
 // SetRate replaces Config.Rate.
 func (r *Recorder) SetRate(rate int) { r.rate.Store(int64(rate)) }
+
+// SetFullRateCount replaces Config.FullRateCount.
+func (r *Recorder) SetFullRateCount(count int64) { r.fullRateCount.Store(count) }
+
+// minRate is in appends per second over all partitions; see Config.FullRateCount.
+const minRate = 10
+
+// getRate returns the partition's share of the Kafka appends per second.
+func (p *partitionRecorder) getRate() float64 {
+	rate := p.rate.Load()
+	if limit := p.fullRateCount.Load(); limit > 0 && p.acknowledgedCount.Load() >= limit {
+		rate = min(rate, minRate)
+	}
+	return float64(rate) / float64(len(p.partitions))
+}
 
 // GetElapsed returns the time on the history's clock.
 func (r *Recorder) GetElapsed() time.Duration { return time.Since(r.startTime) }
