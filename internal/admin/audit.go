@@ -74,18 +74,36 @@ func auditRequest(request *http.Request, body, response any, err error) {
 	if event.Outcome != audit.Denied && event.Outcome != audit.LoginFailed && !isAudited(request) {
 		return
 	}
+	event.Detail = formatAuditDetail(request, body)
+	getAuditLog(request).Record(event)
+}
+
+// beginAudit precedes the handler. The caller calls finish after auditRequest.
+func beginAudit(request *http.Request, body any) (finish func()) {
+	if !isAudited(request) {
+		return func() {}
+	}
+	event := NewAuditEvent(request, auth.GetPrincipal(request.Context()))
+	event.Detail = formatAuditDetail(request, body)
+	return getAuditLog(request).BeginChange(event)
+}
+
+func getAuditLog(request *http.Request) *audit.Log {
+	log, _ := request.Context().Value(auditLogKey{}).(*audit.Log)
+	return log
+}
+
+func formatAuditDetail(request *http.Request, body any) string {
 	switch decoded := body.(type) {
 	case *api.Empty, *api.Binary:
 		query := request.URL.Query() // An unknown parameter may be a secret, such as access_token.
 		maps.DeleteFunc(query, func(name string, _ []string) bool { return !slices.Contains(getQueryParameters(request), name) })
-		event.Detail = query.Encode()
+		return query.Encode()
 	case *api.PutUsersRequest:
-		event.Detail = audit.FormatDetail((&controller.Command{PutUsers: decoded}).GetRedacted())
+		return audit.FormatDetail((&controller.Command{PutUsers: decoded}).GetRedacted())
 	case *controller.RestoreStep:
-		event.Detail = audit.FormatDetail((&controller.Command{Restore: decoded}).GetRedacted())
+		return audit.FormatDetail((&controller.Command{Restore: decoded}).GetRedacted())
 	default:
-		event.Detail = audit.FormatDetail(body)
+		return audit.FormatDetail(body)
 	}
-	log, _ := request.Context().Value(auditLogKey{}).(*audit.Log)
-	log.Record(event)
 }

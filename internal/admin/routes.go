@@ -115,10 +115,13 @@ func (h jsonHandler[Body, Response]) ServeHTTP(writer http.ResponseWriter, reque
 	if err == nil {
 		err = cmp.Or(auth.GetPermit(request.Context()).Check(), checkBackupRight(request)) // the body may have taken long
 	}
+	finishAudit := func() {}
 	if err == nil {
+		finishAudit = beginAudit(request, &body)
 		response, err = h(versioned, &body)
 	}
 	auditRequest(request, &body, response, err)
+	finishAudit()
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")

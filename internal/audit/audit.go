@@ -56,6 +56,7 @@ type Event struct {
 // Log writes events. A nil Log discards them. It is safe for concurrent use.
 type Log struct {
 	handler slog.Handler
+	pending *pendingChanges // may be nil
 
 	mutex        sync.Mutex
 	repetitions  map[Event]*repetition // nil outside an interval; see getRefusalKey

@@ -118,6 +118,7 @@ func runServer(command *cobra.Command, config server.Config, dependencies server
 		dependencies.Logger.Error("log lines were dropped because standard error was blocked or closed", "line_count", lineCount)
 	})
 	defer output.PrepareForExit()
+	dependencies.NotifyAfterLogLines = output.NotifyAfterQueuedLines
 	command.Root().SetErr(output) // printing a fatal error must not keep the process from exiting
 	if dependencies.Logger, err = newLogger(output, logLevel, logFormat); err != nil {
 		return err

@@ -109,6 +109,30 @@ func (c *connection) auditChange(resource string, parameters any, code int16, me
 	c.server.config.Audit.Record(event)
 }
 
+// beginChange precedes a change, whose outcome is recorded before the call of finish.
+func (c *connection) beginChange(resource string, parameters any) (finish func()) {
+	event := c.newAuditEvent(audit.Unknown, resource)
+	event.Detail = audit.FormatDetail(parameters)
+	return c.server.config.Audit.BeginChange(event)
+}
+
+func (c *connection) beginCommandAudit(command *controller.Command) (finish func()) {
+	if command.ValidateOnly {
+		return func() {}
+	}
+	return c.beginChange(formatAuditResource(controller.TopicResource, command.GetTopicName()), command.GetRedacted())
+}
+
+// beginRequestAudit covers the changes that are no commands of the catalog. Their requests hold no secret.
+func (c *connection) beginRequestAudit(request kmsg.Request) (finish func()) {
+	switch kmsg.Key(request.Key()) {
+	case kmsg.DeleteRecords, kmsg.DeleteGroups, kmsg.OffsetDelete, kmsg.WriteTxnMarkers, kmsg.ElectLeaders, kmsg.UpdateFeatures:
+		return c.beginChange("", request)
+	default:
+		return func() {}
+	}
+}
+
 // auditCommand skips the refusal of an outdated version, after which execute tries again.
 func (c *connection) auditCommand(command *controller.Command, err error) {
 	if !command.ValidateOnly && !hasCommandError(err, controller.CodeVersionMismatch) {

@@ -36,6 +36,7 @@ func (c *call) awaitCommand(command controller.Command) error {
 	command.Caller, command.Connection = c.principal.GetCaller(), c.versions.users
 	command.IsAbandoned = func() bool { return c.socket.isClosedByClient() || permit.Check() != nil }
 	deadline, _ := c.ctx.Deadline()
+	defer c.beginCommandAudit(&command)()
 	result, err := node.Await(c.ctx, func(done func(error)) { c.server.node.Execute(command, time.Until(deadline), done) })
 	if err != nil {
 		result = node.ErrOutcomeUnknown

@@ -97,6 +97,7 @@ func encodeWith[Request kmsg.Request](handle func(*call, Request) error) handler
 // respondWith adapts a handler that returns its response.
 func respondWith[Request kmsg.Request, Response kmsg.Response](handle func(*call, Request) Response) handler {
 	return func(c *call, request kmsg.Request) error {
+		defer c.beginRequestAudit(request)()
 		response := handle(c, request.(Request))
 		c.auditResponse(request, response)
 		c.output.writeMessage(response, c.version)

@@ -19,12 +19,20 @@ type Writer struct {
 	destination io.Writer
 	reportDrops func(lineCount int64)
 
-	mutex                       sync.Mutex
-	lines                       [][]byte
-	queuedBytes                 int
+	mutex       sync.Mutex
+	lines       [][]byte
+	queuedBytes int
+	// takenCount counts the lines that the destination has taken or refused, of acceptedCount that were queued.
+	acceptedCount, takenCount   int64
+	waiters                     []waiter // by acceptedCount
 	droppedCount, reportedCount int64
 	drained                     chan struct{} // nil while no goroutine writes
 	isSynchronous               bool
+}
+
+type waiter struct {
+	acceptedCount int64
+	notify        func()
 }
 
 // New returns a Writer. reportDrops, which may log, is called when the destination works again after lines were lost.
@@ -40,6 +48,7 @@ func (w *Writer) Write(line []byte) (int, error) {
 	} else {
 		w.lines = append(w.lines, bytes.Clone(line))
 		w.queuedBytes += len(line)
+		w.acceptedCount++
 	}
 	if w.drained == nil {
 		w.drained = make(chan struct{})
@@ -67,6 +76,21 @@ func (w *Writer) PrepareForExit() {
 	}
 }
 
+// NotifyAfterQueuedLines calls notify once no line that is queued now remains. notify must neither block nor use w. The
+// caller bounds the calls that wait.
+func (w *Writer) NotifyAfterQueuedLines(notify func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.waiters = append(w.waiters, waiter{w.acceptedCount, notify})
+	w.notifyWaiters()
+}
+
+func (w *Writer) notifyWaiters() {
+	for ; len(w.waiters) > 0 && w.waiters[0].acceptedCount <= w.takenCount; w.waiters = w.waiters[1:] {
+		w.waiters[0].notify()
+	}
+}
+
 // GetDroppedCount returns the number of lines that found the queue full, or that the destination refused.
 func (w *Writer) GetDroppedCount() int64 {
 	w.mutex.Lock()
@@ -84,6 +108,8 @@ func (w *Writer) writeLines() {
 		_, err := w.destination.Write(line)
 		w.mutex.Lock()
 		w.queuedBytes -= len(line)
+		w.takenCount++
+		w.notifyWaiters()
 		if err != nil {
 			w.droppedCount++
 		} else if lineCount := w.droppedCount - w.reportedCount; lineCount > 0 && len(w.lines) == 0 && !w.isSynchronous {

@@ -74,11 +74,16 @@ type Dependencies struct {
 	Dial        func(ctx context.Context, address string) (net.Conn, error)
 	Experiments node.Experiments
 	Logger      *slog.Logger
+	// NotifyAfterLogLines, if Logger queues its lines, is that queue's NotifyAfterQueuedLines.
+	NotifyAfterLogLines func(notify func())
 	// Collectors are exported with the node's metrics.
 	Collectors []prometheus.Collector
 }
 
 func (d *Dependencies) setDefaults() {
+	if d.NotifyAfterLogLines == nil {
+		d.NotifyAfterLogLines = func(notify func()) { notify() }
+	}
 	if d.Listen == nil {
 		d.Listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 	}
