@@ -43,6 +43,13 @@ func TestImportRefusesTheHeaderOfAnotherExport(t *testing.T) {
 	}
 }
 
+func TestImportRefusesALaterRowThatMayNotBeAUser(t *testing.T) {
+	for _, row := range []string{"Benutzer;Passwort", "Ajoneuvo,Salasana", "0,1", "Total,2"} {
+		_, err := readLogins(strings.NewReader("name,password\n" + firstUserRow + row + "\n" + secondUserRow))
+		assert.ErrorContains(t, err, "line 3 ", row)
+	}
+}
+
 func TestImportTakesTheLayoutFromTheHeader(t *testing.T) {
 	for _, content := range []string{
 		"\ufeff\"Name\",\"Password\"\r\n\"truck-1\",\"a,b;\"\"c\"\r\n,\r\n",

@@ -22,6 +22,12 @@ func (m *model) reconcileAfter(deletedFor time.Duration) {
 	m.apply(Reconcile(m.catalog, view))
 }
 
+// omitPublication clears the only fields that an undeletion may change.
+func omitPublication(topic Topic) *Topic {
+	topic.PublicationGroup, topic.PreviousTerm = 0, 0
+	return &topic
+}
+
 func TestUndeletionNeedsAFreeNameAndTakesTheLastTopic(t *testing.T) {
 	m := newModel(t, 1, 1, 1)
 	m.createTopic("events", 2, 3)
@@ -41,11 +47,11 @@ func TestUndeletionNeedsAFreeNameAndTakesTheLastTopic(t *testing.T) {
 	require.ErrorContains(t, refusal, "may still acknowledge appends")
 	m.apply(PlanNameRelease(m.catalog, *m.catalog.FindDeletion("events"), time.Now()))
 	m.runCommand(undeletion)
-	require.Equal(t, second, m.catalog.Topics["events"].omitGenerations())
+	require.Equal(t, second, omitPublication(*m.catalog.Topics["events"]))
 
 	m.deleteUndoably("events")
 	m.runCommand(Command{UndeleteTopic: &DeletedTopic{Name: "events", ID: first.ID}})
-	require.Equal(t, first, m.catalog.GetTopicByID(first.ID).omitGenerations())
+	require.Equal(t, first, omitPublication(*m.catalog.GetTopicByID(first.ID)))
 	require.Equal(t, "events:1", m.catalog.Groups[first.Groups[1]].GetName())
 	m.runCommand(Command{PurgeTopic: &DeletedTopic{Name: "events"}})
 	require.True(t, m.catalog.IsDeleted(second.Groups[0]))

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/batch"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/leadership"
 )
@@ -49,6 +51,29 @@ func TestPacketLossOnClientLinksAloneMovesTheGroups(t *testing.T) {
 		require.Zero(t, countLedGroups(s.leader, groups))
 		require.GreaterOrEqual(t, s.runClientLoad(2*time.Second, groups), 0.99)
 		require.Equal(t, []string{leadership.ReasonLatency}, s.listChangeReasons(dataGroup))
+	})
+}
+
+// The other nodes have no clients, and each host of this one sends only a few appends.
+func TestPacketLossOnLightlyUsedClientLinksMovesTheGroups(t *testing.T) {
+	t.Parallel()
+	runGrayScenario(t, func(s *scenario, groups []ids.Group) {
+		s.setClientLoss(newUniformLoss(0.05), newUniformLoss(0))
+		const appendCount = 200
+		lateCount := 0
+		for range appendCount {
+			client := s.addProducer(plainProducer, dataGroup)
+			client.produce([]batch.Record{{Key: []byte("key")}})
+			if s.scheduler.RunFor(grayLatencyTarget); client.acknowledgedOffset < 0 {
+				lateCount++
+			}
+		}
+		require.Greater(t, lateCount, appendCount/100)
+		var err error
+		if groupCount := countLedGroups(s.leader, groups); groupCount > 0 {
+			err = fmt.Errorf("the node with packet loss still leads %d groups", groupCount)
+		}
+		expectedtest.RequireFailure(t, err, "the node with packet loss still leads")
 	})
 }
 

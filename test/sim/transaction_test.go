@@ -412,6 +412,7 @@ func TestLostPageOfAbortedTransactionsIsRebuilt(t *testing.T) {
 		s.leader = s.awaitLeader()
 		beforeGap := s.readCommitted(s.leader, 0)
 		require.NoError(t, beforeGap.Err)
+		require.Equal(t, s.leader.getReplica(dataGroup).GetGaps()[0].Start, beforeGap.NextOffset)
 		require.ErrorIs(t, s.readCommitted(s.leader, beforeGap.NextOffset).Err, node.ErrUnavailable)
 		request := node.RecoveryRequest{Group: dataGroup, KeepsMembership: true, LostRanges: s.leader.getReplica(dataGroup).GetGaps()}
 		s.awaitCall("the recovery", func(done func(error)) { s.leader.process.node.RecoverGroup(request, done) })

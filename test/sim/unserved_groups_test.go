@@ -45,8 +45,18 @@ func TestGroupsThatGetNoAppendLeaveAnOverloadedLeaderAfterItsMinute(t *testing.T
 		s.leader.extraDiskDelay = 800 * time.Millisecond
 		s.runLoad(15*time.Second, 500*time.Millisecond, 0, 30_000, groups...)
 		s.leader.extraDiskDelay = 0
-		movedGroups := slices.DeleteFunc(slices.Clone(groups), func(id ids.Group) bool { return s.findLeader(id) == s.leader.process })
-		require.Greater(t, len(movedGroups), len(groups)/2)
+		movedCount := 0
+		for _, id := range groups {
+			reasons := s.listChangeReasons(id)
+			if s.findLeader(id) == s.leader.process {
+				require.Equal(t, []string{leadership.ReasonOperator}, reasons)
+				continue
+			}
+			movedCount++
+			require.Len(t, reasons, 2)
+			require.Contains(t, []string{leadership.ReasonOverload, leadership.ReasonFailing}, reasons[1])
+		}
+		require.Greater(t, movedCount, len(groups)/2)
 	})
 }
 

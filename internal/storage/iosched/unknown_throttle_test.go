@@ -12,17 +12,23 @@ import (
 func TestUnknownThrottleKeepsTheLatencyTarget(t *testing.T) {
 	t.Parallel()
 	const duration = 20 * time.Second
+	live, throttle := getConstant(15*mebibyte), getConstant(100*mebibyte)
 	tests := []struct {
-		name              string
-		getBytesPerSecond func(time.Duration) float64
-		maxP99, maxP999   time.Duration
+		name            string
+		disk            device
+		live            func(time.Duration) float64
+		maxP99, maxP999 time.Duration
 	}{
-		{"constant", getConstant(100 * mebibyte), 12 * time.Millisecond, 40 * time.Millisecond},
-		{"halving", getStep(100*mebibyte, 50*mebibyte, duration/2), 20 * time.Millisecond, 50 * time.Millisecond},
+		{"constant", newThrottledDevice(throttle), live, 12 * time.Millisecond, 40 * time.Millisecond},
+		{"halving", newThrottledDevice(getStep(100*mebibyte, 50*mebibyte, duration/2)), live, 20 * time.Millisecond, 50 * time.Millisecond},
+		{"slow", newThrottledDevice(getConstant(20 * mebibyte)), getConstant(3 * mebibyte), 20 * time.Millisecond, 40 * time.Millisecond},
+		{"tripling traffic", newThrottledDevice(throttle), getStep(15*mebibyte, 45*mebibyte, duration/2), 12 * time.Millisecond, 40 * time.Millisecond},
+		{"operations", newOperationThrottledDevice(1000), live, 25 * time.Millisecond, 50 * time.Millisecond},
+		{"noise", addNoise(newThrottledDevice(throttle), 20*time.Millisecond, 300*time.Millisecond), live, 35 * time.Millisecond, 45 * time.Millisecond},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
-			node := newTestNode(newThrottledDevice(test.getBytesPerSecond), getConstant(15*mebibyte))
+			node := newTestNode(test.disk, test.live)
 			node.saturateClass(BackfillWrite)
 			node.clock.RunFor(duration)
 			var err error
