@@ -5,9 +5,19 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"sync"
 )
 
 type listeners struct{ peer, kafka, http, externalKafka net.Listener }
+
+// sharedListener makes every call of Close wait until the port is free. A front end closes its listener on another
+// goroutine, and a second Close of a net.TCPListener returns at once, so a node that reopens could find its port in use.
+type sharedListener struct {
+	net.Listener
+	closeOnce func() error
+}
+
+func (l *sharedListener) Close() error { return l.closeOnce() }
 
 // bindListeners binds all addresses or none. It writes the chosen ports and the default advertised
 // addresses to the configuration, so that a later call binds the same ones.
@@ -23,7 +33,7 @@ func (s *server) bindListeners() (*listeners, error) {
 			}
 			return nil, fmt.Errorf("--%s %s: %w", e.flagName, *e.address, err)
 		}
-		*targets[index] = listener
+		*targets[index] = &sharedListener{listener, sync.OnceValue(listener.Close)}
 		_, port, _ := net.SplitHostPort(listener.Addr().String())
 		*e.address = net.JoinHostPort(getHost(*e.address), port)
 		if *e.advertisedAddress == "" {
