@@ -53,6 +53,8 @@ func TestDelayedRequestUndoesNoLaterChangeOfUsers(t *testing.T) {
 	cluster.MustRun("", "user", "register", "analyst")
 	versioned, unversioned, granting := openAdminConnection(t, cluster), openAdminConnection(t, cluster), openAdminConnection(t, cluster)
 	condition := "If-Match: " + versioned.sendRequest("GET /version", "", "").Header.Get("ETag") + "\r\n"
+	// A connection without a first request would be closed after 10 s.
+	require.Equal(t, http.StatusOK, unversioned.sendRequest("GET /nodes", "", "").StatusCode)
 	for _, line := range []string{"POST /acls", "POST /acls/remove", "POST /acls"} {
 		require.Equal(t, http.StatusOK, granting.sendRequest(line, "", grant).StatusCode, line)
 	}

@@ -95,14 +95,25 @@ func checkAbortAndFencing(t *testing.T, cluster *testcluster.Cluster, name strin
 
 func checkTransactionTimeout(t *testing.T, cluster *testcluster.Cluster, name string, options []kgo.Opt) {
 	ctx := newContext(t)
-	abandoned := newTransactionalClient(cluster, name, append(slices.Clip(options), kgo.TransactionTimeout(3*time.Second))...)
+	const timeout = 3 * time.Second
+	abandoned := newTransactionalClient(cluster, name, append(slices.Clip(options), kgo.TransactionTimeout(timeout))...)
 	require.NoError(t, beginAndProduce(ctx, abandoned, "abandoned", 1))
 	require.NoError(t, newPlainClient(cluster, name).ProduceSync(ctx, kgo.StringRecord("plain")).FirstErr())
 	require.Equal(t, []string{"plain"}, consumeCommitted(t, cluster, name, 0, "plain"))
 	require.ErrorIs(t, abandoned.EndTransaction(ctx, kgo.TryCommit), kerr.UnknownProducerID)
 	require.NoError(t, abandoned.EndTransaction(ctx, kgo.TryAbort))
-	require.NoError(t, beginAndProduce(ctx, abandoned, "continued", 1))
-	require.NoError(t, abandoned.EndTransaction(ctx, kgo.TryCommit))
+	for {
+		startTime := time.Now()
+		err := beginAndProduce(ctx, abandoned, "continued", 1)
+		if err == nil {
+			err = abandoned.EndTransaction(ctx, kgo.TryCommit)
+		}
+		if err == nil {
+			break
+		}
+		require.GreaterOrEqual(t, time.Since(startTime), timeout, "only its own timeout may end the transaction: %v", err)
+		require.NoError(t, abandoned.EndTransaction(ctx, kgo.TryAbort))
+	}
 	require.Equal(t, []string{"plain", "continued"}, consumeCommitted(t, cluster, name, 0, "continued"))
 
 	_, _, err := newTransactionalClient(cluster, name, kgo.TransactionTimeout(61*time.Minute)).ProducerID(ctx)
