@@ -132,7 +132,7 @@ func (s *Service) AwaitCommitMarker(id ids.Group, producerID, offset int64, time
 			return
 		}
 		s.fetchOutcome(findOpen().Transaction, false, shouldStop, func(result outcome, err error) {
-			if err == nil && result != outcomeCommit {
+			if err == nil && (result == outcomeOngoing || result == outcomeAbort) {
 				done(nil)
 			} else {
 				pollMarker()
