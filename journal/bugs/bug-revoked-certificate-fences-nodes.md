@@ -15,4 +15,4 @@ A lease would end its logins, and those of the last node of every three-node clu
 
 **Cost.** After such a recovery, the two sides stay apart until an operator resets one.
 
-**Test.** `TestRecoveryByARevokedCertificateFencesNoNodeThatKnowsIt`, which also holds the expected failure.
+**Test.** `TestRecoveryByARevokedCertificateFencesNoNodeThatKnowsIt`, which also holds an expected failure. The other is `TestDecommissionedNodeThatRunsCutOffAdmitsNoRevokedUser`.
