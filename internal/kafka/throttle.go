@@ -14,8 +14,12 @@ import (
 // As in Kafka (KIP-219), a request over its quota is served and answered at once, with the time that the client should
 // pause. The node enforces that pause, because many clients ignore it.
 
-// minFetchPause keeps a client that ignores its pause, and asks for no wait, from repeating its Fetch at full speed.
-const minFetchPause = 100 * time.Millisecond
+const (
+	// minFetchPause keeps a client that ignores its pause, and asks for no wait, from repeating its Fetch at full speed.
+	minFetchPause = 100 * time.Millisecond
+	// maxFetchThrottleTime is well below a session timeout, because KafkaJS sends heartbeats only between fetches.
+	maxFetchThrottleTime = 5 * time.Second
+)
 
 // fetchTurn is when a connection may get records again. It follows the bytes that its quota had counted at the
 // connection's last response with records, or at its first Fetch. Later bytes of other connections do not postpone it,
@@ -89,7 +93,7 @@ func (c *call) chargeFetch(groups []node.GroupRead) int32 {
 		for index := range groups {
 			groups[index].Chunks, groups[index].NextOffset = nil, groups[index].Offset
 		}
-		return convertThrottleTime(c.getFetchPause())
+		return convertThrottleTime(min(c.getFetchPause(), maxFetchThrottleTime))
 	}
 	copiedBytes, sharedBytes := countEncodedBytes(groups)
 	if copiedBytes+sharedBytes == 0 {
@@ -97,5 +101,5 @@ func (c *call) chargeFetch(groups []node.GroupRead) int32 {
 	}
 	delay := c.server.config.Quotas.Charge(turn.client, copiedBytes+sharedBytes)
 	turn.startTime = time.Now().Add(delay)
-	return convertThrottleTime(delay)
+	return convertThrottleTime(min(delay, maxFetchThrottleTime))
 }

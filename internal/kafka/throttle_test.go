@@ -3,6 +3,7 @@ package kafka
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -12,9 +13,14 @@ import (
 )
 
 func TestFetchOverItsQuotaIsAnsweredWithoutRecordsOrCharge(t *testing.T) {
+	var limiter *quota.Limiter
 	h := startHarness(t, func(n *fakeNode, config *Config) {
-		config.Quotas = quota.NewLimiter(n.GetCatalog, slog.New(slog.DiscardHandler))
+		limiter = quota.NewLimiter(n.GetCatalog, slog.New(slog.DiscardHandler))
+		config.Quotas = limiter
 	})
+	getDelay := func() time.Duration {
+		return limiter.GetDelay(quota.Client{Direction: controller.Fetched, User: "anonymous"})
+	}
 	setRate := func(bytesPerSecond float64) {
 		h.execute(controller.Command{AlterQuotas: []controller.Quota{{
 			Entity: controller.QuotaEntity{User: controller.QuotaName{IsDefault: true}}, Rates: map[controller.Direction]float64{controller.Fetched: bytesPerSecond},
@@ -30,7 +36,8 @@ func TestFetchOverItsQuotaIsAnsweredWithoutRecordsOrCharge(t *testing.T) {
 	first, records := h.connect(), buildBatch(100_000)
 	first.produce(newProduce(11, testTopic, 0, records))
 	setRate(10)
-	firstThrottleMillis, result := fetchOn(first)
+	_, result := fetchOn(first)
+	firstDelay := getDelay()
 	require.Len(t, result.RecordBatches, len(records))
 
 	// A client whose request timed out would connect again.
@@ -38,7 +45,8 @@ func TestFetchOverItsQuotaIsAnsweredWithoutRecordsOrCharge(t *testing.T) {
 		throttleMillis, result := fetchOn(c)
 		require.Empty(t, result.RecordBatches)
 		require.Positive(t, throttleMillis)
-		require.Less(t, throttleMillis, firstThrottleMillis)
+		require.LessOrEqual(t, throttleMillis, int32(10_000), "KafkaJS sends no heartbeat meanwhile")
+		require.Less(t, getDelay(), firstDelay)
 	}
 	setRate(0)
 	_, result = fetchOn(first)

@@ -99,8 +99,8 @@ def check_cluster_calls() -> None:
     check_call("alter_partition_reassignments", "returned .*: None}", {PARTITION: [1]})
     check_call("describe_metadata_quorum", "returned .*'leader_id': 1")
     check_call("update_features", ".*metadata.version", {"metadata.version": 1})
+    check_call("alter_replica_log_dirs", ".*LogDirNotFoundError", {(TOPIC, 0, 1): "/other"})
     for method, request, *arguments in [
-        ("alter_replica_log_dirs", "AlterReplicaLogDirs", {(TOPIC, 0, 1): "/other"}),
         ("describe_topic_partitions", "DescribeTopicPartitions", [TOPIC]),
         ("list_config_resources", "ListConfigResources"),
     ]:
