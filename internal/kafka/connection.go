@@ -52,6 +52,7 @@ type connection struct {
 	hasPreferredReplica      bool // the last Fetch response named one
 	handledNotice            atomic.Pointer[failureNotice]
 	versions                 topicVersions
+	lostMembership           *lostMembership
 	serverWaitDepth          int           // see beginServerWait
 	serverWaitStart          time.Time     // of the outermost server wait
 	serverDelay              time.Duration // the sum of the server waits that have delayed the current request

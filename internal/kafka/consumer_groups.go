@@ -61,6 +61,9 @@ func (c *call) handleJoinGroup(request *kmsg.JoinGroupRequest) *kmsg.JoinGroupRe
 	if code := c.checkConsumerGroup(auth.Consume, request.Group); code != 0 {
 		return coordinator.RefuseJoin(code, request.MemberID)
 	}
+	if c.hasLostMembership(request.Group) {
+		c.lostMembership = nil
+	}
 	return c.server.coordinator.JoinGroup(c.ctx, request, c.getGroupClient(), c.socket.isClosedByClient, c.requestMemory.Release)
 }
 
@@ -75,7 +78,9 @@ func (c *call) handleHeartbeat(request *kmsg.HeartbeatRequest) *kmsg.HeartbeatRe
 	if code := c.checkConsumerGroup(auth.Consume, request.Group); code != 0 {
 		return &kmsg.HeartbeatResponse{ErrorCode: code}
 	}
-	return &kmsg.HeartbeatResponse{ErrorCode: c.server.coordinator.Heartbeat(c.ctx, request)}
+	code := c.server.coordinator.Heartbeat(c.ctx, request)
+	c.noteMemberCode(request.Group, code)
+	return &kmsg.HeartbeatResponse{ErrorCode: code}
 }
 
 func (c *call) handleLeaveGroup(request *kmsg.LeaveGroupRequest) *kmsg.LeaveGroupResponse {
@@ -92,7 +97,17 @@ func (c *call) handleOffsetCommit(request *kmsg.OffsetCommitRequest) *kmsg.Offse
 			request.Topics[index].Topic = resolver.resolveID(request.Topics[index].TopicID)
 		}
 	}
-	return c.server.coordinator.CommitOffsets(c.ctx, request, c.getGroupClient(), resolver.wrapTopicCheck(c.getTopicCheck(auth.Consume, request.Group)))
+	checkTopic := resolver.wrapTopicCheck(c.getTopicCheck(auth.Consume, request.Group))
+	if request.Generation < 0 && c.hasLostMembership(request.Group) {
+		checkTopic = c.refuseReusedNames(checkTopic)
+	}
+	response := c.server.coordinator.CommitOffsets(c.ctx, request, c.getGroupClient(), checkTopic)
+	for _, topic := range response.Topics {
+		if request.Generation >= 0 && len(topic.Partitions) > 0 {
+			c.noteMemberCode(request.Group, topic.Partitions[0].ErrorCode)
+		}
+	}
+	return response
 }
 
 func (c *call) handleTxnOffsetCommit(request *kmsg.TxnOffsetCommitRequest) *kmsg.TxnOffsetCommitResponse {

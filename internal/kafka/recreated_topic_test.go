@@ -206,3 +206,27 @@ func TestConsumerThatStartsWhileItsTopicIsDeletedResumesAfterTheUndeletion(t *te
 	c.requireOffset(40)
 	expectedtest.RequireFailure(t, err, "will reset")
 }
+
+// aiokafka commits its positions once more before it joins again, by then without a generation.
+func TestRemovedMemberCannotCommitItsOldPositionWithoutAGeneration(t *testing.T) {
+	for name, learnRemoval := range map[string]func(*consumer) int16{
+		"heartbeat": (*consumer).sendHeartbeat, "commit": func(c *consumer) int16 { return c.commit(7) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t)
+			c := h.newConsumer()
+			c.joinWithTestTopic()
+			h.execute(testTopicDeletion)
+			h.createTopic(testTopic, 1, nil)
+			requireCode(t, kerr.UnknownMemberID, learnRemoval(c))
+			c.memberID, c.generation = "", -1
+			requireCode(t, kerr.UnknownMemberID, c.commit(7))
+			c.requireOffset(-1)
+			requireCode(t, nil, h.newConsumer().commit(3))
+			c.joinWithTestTopic()
+			requireCode(t, nil, c.leave())
+			c.memberID, c.generation = "", -1
+			requireCode(t, nil, c.commit(5))
+		})
+	}
+}
