@@ -30,7 +30,10 @@ In the second, the operator moves those directories aside instead, and later mou
 
 **Cost.** Two fields of cluster version 6. A node that moves from a volume to a plain directory, empty, needs the new setting once. Partitions with one replica are uneven for a day after a rebuild.
 
-**Limits.** Only Linux shows mounts. A peer that has never met the node on its volume admits it, if it answers first. A decommission can still move a sole replica to a rebuilt node.
+The same tester showed that an empty node with several directories compared only its first. It now sends and compares all of them.
 
-**Tests.** `TestNodeOnABareMountPointStaysOut`, `TestOldDataUnderTheMountPointStaysOut`, `TestEmptyNodeRejoinsOnANewVolumeOrIfItAbandonsItsVolume`, `TestRebuiltNodeGetsNoSoleReplicaForADay`.
+**Limits.** Only Linux shows mounts. In a container whose host path is a bind mount of another directory, the bare root is unrelated to the known one. So is that of a new Kubernetes volume, which must rejoin by itself.
+A peer that has never met the node on its volume admits it, if it answers first. A decommission can still move a sole replica to a rebuilt node.
+
+**Tests.** `TestNodeOnABareMountPointStaysOut`, `TestOldDataUnderTheMountPointStaysOut`, `TestVolumeIsMissingWhateverTheOrderOfDirectories`, `TestEmptyNodeRejoinsOnANewVolumeOrIfItAbandonsItsVolume`, `TestRebuiltNodeGetsNoSoleReplicaForADay`.
 With processes and bind mounts, one node and then two nodes exited on their bare mount points, and every acknowledged append was readable afterwards.

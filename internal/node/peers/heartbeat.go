@@ -25,10 +25,10 @@ type handshake struct {
 	Lineage           datadir.Lineage   `json:"lineage,omitempty"`
 	IsCopy            bool              `json:"is_copy,omitempty"` // when this boot started
 	MaxClusterVersion version.Cluster   `json:"max_cluster_version,omitempty"`
-	// Mount is the sender's, and ExpectedMount the one that the sender last knew the receiver to have.
-	Mount          process.Mount `json:"mount,omitzero"`
-	ExpectedMount  process.Mount `json:"expected_mount,omitzero"`
-	AbandonsVolume bool          `json:"abandons_volume,omitempty"`
+	// Mounts are the sender's, and ExpectedMount the one that the sender last knew the receiver to have.
+	Mounts         []process.Mount `json:"mounts,omitempty"`
+	ExpectedMount  process.Mount   `json:"expected_mount,omitzero"`
+	AbandonsVolume bool            `json:"abandons_volume,omitempty"`
 	// RefusedBootID is a boot of the receiver that lacks ExpectedMount.
 	RefusedBootID uint64 `json:"refused_boot_id,string,omitempty"`
 }
@@ -57,7 +57,7 @@ func (t *Table) SendHeartbeat(p *Peer) {
 		own := handshake{
 			Description: t.Directory.DescribeSelf(), IsCopy: t.Rollback.WasCopy(), Lineage: t.Directory.GetIdentity().Lineage,
 			MaxClusterVersion: t.GetMaxClusterVersion(),
-			Mount:             t.Config.GetMount(), ExpectedMount: t.Rollback.GetKnownMount(p), AbandonsVolume: t.Config.AbandonsVolume,
+			Mounts:            t.Config.ListMounts(), ExpectedMount: t.Rollback.GetKnownMount(p), AbandonsVolume: t.Config.AbandonsVolume,
 			RefusedBootID: p.refusedBootID,
 		}
 		if p.BootID != 0 && p.Cluster == 0 && t.Metadata.MayShareBootstrap(p) {
@@ -138,16 +138,16 @@ func (t *Table) handleHeartbeat(p *Peer, bootID uint64, peerVersion version.Clus
 // checkMounts keeps a node out whose volume is not mounted, if it has no cluster or runs on old data under the mount point.
 // A data directory that was moved there has neither. boots is nil without a handshake.
 func (t *Table) checkMounts(p *Peer, cluster ids.Cluster, received *handshake, boots []datadir.Boot) bool {
-	own := t.Config.GetMount()
+	own := t.Config.ListMounts()
 	isOwnBootRefused := received.RefusedBootID == t.Directory.GetBoot().ID ||
-		cluster != 0 && t.Directory.GetCluster() == 0 && !t.Config.AbandonsVolume && own.IsBareMountPointOf(received.ExpectedMount)
+		cluster != 0 && t.Directory.GetCluster() == 0 && !t.Config.AbandonsVolume && process.IsVolumeMissing(own, received.ExpectedMount)
 	if isOwnBootRefused {
 		t.Events.RefuseStart(fmt.Errorf("data directory %s holds no current data of the cluster, and its volume seems not to be mounted: node %d knows "+
-			"it with directory %s of a file system at %s, but it has %s at %s; mount the volume, or add --abandon-volume if the node "+
-			"is to rebuild its replicas here", t.Config.DataDirectory, p.ID, received.ExpectedMount.Root, received.ExpectedMount.Point, own.Root, own.Point))
+			"it with directory %s of a file system at %s, but it has the mounts %+v; mount the volume, or add --abandon-volume if the node "+
+			"is to rebuild its replicas here", t.Config.DataDirectory, p.ID, received.ExpectedMount.Root, received.ExpectedMount.Point, own))
 		return false
 	}
-	if boots == nil || t.Directory.GetCluster() == 0 || received.AbandonsVolume || !received.Mount.IsBareMountPointOf(t.Rollback.GetKnownMount(p)) ||
+	if boots == nil || t.Directory.GetCluster() == 0 || received.AbandonsVolume || !process.IsVolumeMissing(received.Mounts, t.Rollback.GetKnownMount(p)) ||
 		cluster != 0 && !t.Rollback.IsEarlierDisk(p, received.Description.Incarnation, boots) {
 		return true
 	}
@@ -173,7 +173,11 @@ func (t *Table) acceptBoot(p *Peer, received handshake, boots []datadir.Boot) bo
 	p.maxClusterVersion, p.refusedBootID = received.MaxClusterVersion, 0
 	p.Link.Incarnation = description.Incarnation
 	p.Link.Session++
-	t.Rollback.RecordMount(p, received.Mount)
+	var walMount process.Mount
+	if len(received.Mounts) > 0 {
+		walMount = received.Mounts[0]
+	}
+	t.Rollback.RecordMount(p, walMount)
 	t.Rollback.VerifyBoot(p, boots, received.IsCopy)
 	t.Events.HandlePeerRestart(p)
 	return true

@@ -1,7 +1,9 @@
 package process
 
 import (
+	"maps"
 	"path"
+	"slices"
 	"strings"
 )
 
@@ -24,5 +26,20 @@ func (m Mount) IsBareMountPointOf(expected Mount) bool {
 	return m.Root != expected.Root && (expected.Root == "/" || strings.HasSuffix(m.Root, expected.Root))
 }
 
-// GetMount returns that of the data directory with the WAL.
-func (c *Config) GetMount() Mount { return c.Mounts[path.Clean(c.DataDirectory)] }
+// IsVolumeMissing reports that none of a node's mounts is expected, and that one is its bare mount point. An empty node
+// cannot know which of its data directories had the WAL.
+func IsVolumeMissing(mounts []Mount, expected Mount) bool {
+	return !slices.Contains(mounts, expected) && slices.ContainsFunc(mounts, func(m Mount) bool { return m.IsBareMountPointOf(expected) })
+}
+
+// ListMounts returns those of the data directories, first that with the WAL.
+func (c *Config) ListMounts() (mounts []Mount) {
+	for _, directory := range slices.Sorted(maps.Keys(c.Mounts)) {
+		if directory == path.Clean(c.DataDirectory) {
+			mounts = slices.Insert(mounts, 0, c.Mounts[directory])
+		} else {
+			mounts = append(mounts, c.Mounts[directory])
+		}
+	}
+	return mounts
+}

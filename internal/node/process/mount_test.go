@@ -25,3 +25,11 @@ func TestIsBareMountPointOf(t *testing.T) {
 		require.Equal(t, test.isBare, test.actual.IsBareMountPointOf(test.expected), name)
 	}
 }
+
+func TestVolumeIsMissingWhateverTheOrderOfDirectories(t *testing.T) {
+	expected := Mount{"/b", "/"}
+	config := Config{DataDirectory: "/c/", Mounts: map[string]Mount{"/b": {"/b", "/mnt/b"}, "/c": {"/c", "/mnt/c"}}}
+	require.Equal(t, []Mount{{"/c", "/mnt/c"}, {"/b", "/mnt/b"}}, config.ListMounts())
+	require.True(t, IsVolumeMissing(config.ListMounts(), expected))
+	require.False(t, IsVolumeMissing([]Mount{{"/", "/"}, expected}, expected), "only another directory is on the root file system")
+}
