@@ -230,3 +230,23 @@ func TestRemovedMemberCannotCommitItsOldPositionWithoutAGeneration(t *testing.T)
 		})
 	}
 }
+
+// kafka-python may never apply an assignment that arrives after its poll has ended. It then sends no heartbeat either.
+func TestKafkaPythonHoldsADeletedTopicUntilItsNextHeartbeat(t *testing.T) {
+	for hasAppliedAssignment, expected := range map[bool]error{true: nil, false: kerr.UnknownMemberID} {
+		h := startHarness(t)
+		c := h.newConsumer()
+		c.client = h.connectLibrary("kafka-python")
+		c.joinWithTestTopic()
+		h.execute(testTopicDeletion)
+		requireCode(t, nil, c.join().ErrorCode)
+		c.assignTopics()
+		if hasAppliedAssignment {
+			requireCode(t, nil, c.sendHeartbeat())
+		}
+		h.createTopic(testTopic, 1, nil)
+		requireCode(t, nil, c.join().ErrorCode)
+		c.assignTopics(testTopic)
+		requireCode(t, expected, c.sendHeartbeat())
+	}
+}

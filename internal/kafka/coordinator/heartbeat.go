@@ -50,8 +50,12 @@ func (p *offsetsPartition) renewMemberSession(ctx context.Context, request *kmsg
 	if g.usesConsumerProtocol() {
 		return g.consumers.handleClassicHeartbeat(request)
 	}
-	if _, code = g.findCurrentMember(request.MemberID, request.InstanceID, request.Generation); code == 0 && g.state == statePreparing {
+	m, code := g.findCurrentMember(request.MemberID, request.InstanceID, request.Generation)
+	switch {
+	case code == 0 && g.state == statePreparing:
 		return kerr.RebalanceInProgress.Code
+	case code == 0 && g.state == stateStable:
+		m.unreleasedTopics = nil
 	}
 	return code
 }

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -50,6 +52,21 @@ func (g *group) checkHeldTopics(m *member) bool {
 	return true
 }
 
+// noteUnreleasedTopics precedes each new assignment. kafka-python may never apply that, and keep its positions. It sends
+// heartbeats only once it has applied one, so its deleted topics count as held until then.
+func (g *group) noteUnreleasedTopics(m *member) {
+	if !m.client.KeepsPositionsInRejoin {
+		return
+	}
+	catalog, names := g.partition.node.GetCatalog(), map[string]bool{}
+	for _, held := range g.listHeldTopics(m) {
+		if topic := catalog.Topics[held.Topic]; topic == nil || topic.GetPublicationGroup() >= m.checkedGroupEnd {
+			names[held.Topic] = true
+		}
+	}
+	m.unreleasedTopics = slices.Sorted(maps.Keys(names))
+}
+
 // findFirstSuccessor returns the lowest publication group, from minGroup on, among m's topics whose name was released after
 // sinceMillis. It returns 0 if there is none.
 func (g *group) findFirstSuccessor(m *member, minGroup ids.Group, sinceMillis int64) (first ids.Group) {
@@ -77,6 +94,9 @@ func (g *group) listHeldTopics(m *member) []kmsg.ConsumerMemberAssignmentTopic {
 	_ = subscription.ReadFrom(m.getMetadata(g.protocol)) // A newer version is decoded as far as it is known.
 	for _, owned := range subscription.OwnedPartitions {
 		assignment.Topics = append(assignment.Topics, kmsg.ConsumerMemberAssignmentTopic{Topic: owned.Topic})
+	}
+	for _, name := range m.unreleasedTopics {
+		assignment.Topics = append(assignment.Topics, kmsg.ConsumerMemberAssignmentTopic{Topic: name})
 	}
 	return assignment.Topics
 }

@@ -147,6 +147,7 @@ func (g *group) storeAssignment(assignments []kmsg.SyncGroupRequestGroupAssignme
 	}
 	for _, m := range g.members {
 		g.checkHeldTopics(m)
+		g.noteUnreleasedTopics(m)
 		m.assignment = bytes.Clone(assignmentByMember[m.id])
 		g.putMember(m)
 	}
