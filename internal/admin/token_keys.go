@@ -10,17 +10,25 @@ import (
 	"pacelog/internal/transport"
 )
 
-// tokenKeysMethod is refused by release 0.5.0.
-var tokenKeysMethod = method[api.Empty, auth.SharedKeys]{"admin.token-keys", transport.Bulk, statusTimeout}
+type tokenKeysRequest struct {
+	// HasChanged says that the sender has loaded a different set.
+	HasChanged bool `json:"has_changed,omitempty"`
+}
 
-func (s *Service) getLocalTokenKeys(context.Context, api.Empty) (*auth.SharedKeys, error) {
+// tokenKeysMethod is refused by release 0.5.0.
+var tokenKeysMethod = method[tokenKeysRequest, auth.SharedKeys]{"admin.token-keys", transport.Bulk, statusTimeout}
+
+func (s *Service) getLocalTokenKeys(_ context.Context, request tokenKeysRequest) (*auth.SharedKeys, error) {
 	if tokens := s.tokens.Load(); tokens != nil {
+		if request.HasChanged {
+			tokens.NotePeerChange()
+		}
 		return tokens.ShareKeys(), nil
 	}
 	return nil, newError(api.CodeUnavailable, "this node has no --oauth-jwks")
 }
 
 // ListPeerTokenKeys returns the token issuer's keys as the reachable nodes have them. An element may be nil.
-func (s *Service) ListPeerTokenKeys(ctx context.Context) []*auth.SharedKeys {
-	return slices.Collect(maps.Values(tokenKeysMethod.callAll(ctx, s, s.node.GetCatalog().GetNodeIDs(), api.Empty{})))
+func (s *Service) ListPeerTokenKeys(ctx context.Context, hasChanged bool) []*auth.SharedKeys {
+	return slices.Collect(maps.Values(tokenKeysMethod.callAll(ctx, s, s.node.GetCatalog().GetNodeIDs(), tokenKeysRequest{hasChanged})))
 }

@@ -44,6 +44,8 @@ type keySet struct {
 	mutex sync.Mutex // orders the writes of keys
 	// fetchTime precedes the request to the issuer that has returned keys, which may have been another node's.
 	fetchTime time.Time
+	// ownChanges and peerChanges tell FollowPeers that this node, or another, has loaded a different set.
+	ownChanges, peerChanges chan struct{}
 }
 
 type keyLoad struct {
@@ -56,7 +58,7 @@ func NewTokenVerifier(config TokenConfig, logger *slog.Logger) (*TokenVerifier, 
 	if config.KeySet == "" || config.Issuer == "" || config.Audience == "" || config.UserClaim == "" {
 		return nil, errors.New("logins by token need --oauth-jwks, --oauth-issuer, --oauth-audience and --oauth-user-claim")
 	}
-	verifier := &TokenVerifier{config, &keySet{source: config.KeySet, logger: logger}}
+	verifier := &TokenVerifier{config, &keySet{source: config.KeySet, logger: logger, ownChanges: make(chan struct{}, 1), peerChanges: make(chan struct{}, 1)}}
 	verifier.lastLoad.Store(&keyLoad{})
 	if !verifier.isURL() {
 		keys, err := verifier.loadKeys()
@@ -110,11 +112,13 @@ func (s *keySet) newNoKeyError() error {
 // newKeyCheck returns the Principal.isIssuerWithdrawn of a token that signer has verified.
 func (s *keySet) newKeyCheck(signer jose.JSONWebKey) func() bool {
 	return newIssuerCheck(&s.keys, func(keys *[]jose.JSONWebKey) bool {
-		return slices.ContainsFunc(*keys, func(key jose.JSONWebKey) bool {
-			public, isComparable := key.Key.(interface{ Equal(crypto.PublicKey) bool })
-			return isComparable && public.Equal(signer.Key)
-		})
+		return slices.ContainsFunc(*keys, func(key jose.JSONWebKey) bool { return hasSamePublicKey(key, signer) })
 	})
+}
+
+func hasSamePublicKey(a, b jose.JSONWebKey) bool {
+	public, isComparable := a.Key.(interface{ Equal(crypto.PublicKey) bool })
+	return isComparable && public.Equal(b.Key)
 }
 
 // findKeys returns the keys that may have signed a token with keyID, which may be empty.
@@ -167,7 +171,10 @@ func (s *keySet) refreshKeys(ctx context.Context) error {
 		startTime := time.Now()
 		keys, err := s.loadKeys()
 		if err == nil {
-			s.storeKeys(keys, startTime)
+			replaced := s.keys.Load()
+			if s.storeKeys(keys, startTime); replaced != nil && !slices.EqualFunc(*replaced, keys, hasSamePublicKey) {
+				signalChange(s.ownChanges)
+			}
 		} else if previous.err == nil {
 			s.logger.Warn("cannot load the token issuer's keys; any previous ones stay in use", "error", err)
 		}

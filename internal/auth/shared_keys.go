@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
-
-	"pacelog/internal/retry"
 )
 
 // A node that starts while the issuer is unreachable would refuse every token, and still lead partitions. It takes the
@@ -39,12 +37,34 @@ func (s *keySet) ShareKeys() *SharedKeys {
 	return nil
 }
 
-// FollowPeers takes the newest keys of the peers while this node cannot load its own, until ctx ends.
-func (s *keySet) FollowPeers(ctx context.Context, listPeerKeys func(context.Context) []*SharedKeys) {
-	for delay := minPeerKeyInterval; s.isURL() && retry.Sleep(ctx, delay); {
-		if s.keys.Load() == nil || s.lastLoad.Load().err != nil {
+// NotePeerChange makes FollowPeers ask the peers, one of which has loaded a different set. The keys do not come with
+// that notice, because a delay on its way would make them look newer than they are.
+func (s *keySet) NotePeerChange() { signalChange(s.peerChanges) }
+
+func signalChange(changes chan struct{}) {
+	select {
+	case changes <- struct{}{}:
+	default:
+	}
+}
+
+// FollowPeers takes the newest keys of the peers while this node cannot load its own, and after NotePeerChange, until ctx
+// ends. With hasChanged, listPeerKeys calls NotePeerChange on the peers, so that a withdrawal survives this node's restart.
+func (s *keySet) FollowPeers(ctx context.Context, listPeerKeys func(ctx context.Context, hasChanged bool) []*SharedKeys) {
+	for delay := minPeerKeyInterval; s.isURL() && ctx.Err() == nil; {
+		var hasChanged, hasPeerChanged bool
+		select {
+		case <-s.ownChanges:
+			hasChanged = true
+		case <-s.peerChanges:
+			hasPeerChanged = true
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return
+		}
+		if hasChanged || hasPeerChanged || s.keys.Load() == nil || s.lastLoad.Load().err != nil {
 			startTime := time.Now()
-			for _, shared := range listPeerKeys(ctx) {
+			for _, shared := range listPeerKeys(ctx, hasChanged) {
 				if shared != nil && shared.Source == s.source {
 					s.storeKeys(shared.Keys, startTime.Add(-shared.Age))
 				}

@@ -43,7 +43,7 @@ func TestNodeWithoutKeysTakesTheNewestOfItsPeers(t *testing.T) {
 	issuer.Close()
 	verifier, authenticator := startVerifier(t, config)
 	ctx, cancel := context.WithCancel(t.Context())
-	verifier.FollowPeers(ctx, func(context.Context) []*auth.SharedKeys {
+	verifier.FollowPeers(ctx, func(context.Context, bool) []*auth.SharedKeys {
 		cancel()
 		return []*auth.SharedKeys{outdated, nil, newest, outdated, foreign}
 	})
@@ -77,4 +77,28 @@ func TestTokenIsNotRefusedByALoadThatBeganBeforeIt(t *testing.T) {
 	time.AfterFunc(200*time.Millisecond, func() { close(mayAnswer) }) // a token that arrives later passes as well
 	_, err := authenticator.CheckToken(t.Context(), token)
 	require.NoError(t, err)
+}
+
+func TestWithdrawalThatOneNodeLoadsReachesItsPeer(t *testing.T) {
+	t.Parallel()
+	issuer := authtest.StartIssuer(t)
+	first, firstAuthenticator := startVerifier(t, issuer.GetConfig())
+	second, secondAuthenticator := startVerifier(t, issuer.GetConfig())
+	withdrawn := issuer.IssueToken("billing", nil)
+	_, err := firstAuthenticator.CheckToken(t.Context(), withdrawn)
+	require.NoError(t, err)
+	principal, err := secondAuthenticator.CheckToken(t.Context(), withdrawn)
+	require.NoError(t, err)
+	for own, peer := range map[*auth.TokenVerifier]*auth.TokenVerifier{first: second, second: first} {
+		go own.FollowPeers(t.Context(), func(_ context.Context, hasChanged bool) []*auth.SharedKeys {
+			if hasChanged {
+				peer.NotePeerChange()
+			}
+			return []*auth.SharedKeys{peer.ShareKeys()}
+		})
+	}
+	issuer.ReplaceKey()
+	_, err = firstAuthenticator.CheckToken(t.Context(), issuer.IssueToken("billing", nil))
+	require.NoError(t, err)
+	require.Eventually(t, principal.IsRevoked, 30*time.Second, time.Millisecond)
 }
