@@ -117,10 +117,15 @@ func (c *Command) listWidenedEntities() (widened widenedEntities) {
 		addACLs(true, *c.RemoveACL)
 	case c.PutUsers != nil && (c.PutUsers.Mode == PutCreate || c.PutUsers.Mode == PutRegister):
 		widened.granted = c.listEntities()
-	case c.PutUsers != nil || c.AlterCredentials != nil:
+	case c.PutUsers != nil || c.AlterCredentials != nil && c.AlterCredentials.setsPassword():
 		widened.logins = c.listEntities()
 	case c.RevokeAll != nil: // It gives no access, but must not follow its own repetition. Only allUsersEntity overlaps this name.
 		widened.granted = []string{getUserEntity(allUsersMarker)}
 	}
 	return widened
+}
+
+// setsPassword is false for a command that only deletes verifiers, which is a revocation.
+func (a *AlterCredentials) setsPassword() bool {
+	return a.SHA256 != nil && !a.SHA256.IsZero() || a.SHA512 != nil && !a.SHA512.IsZero()
 }

@@ -33,6 +33,7 @@ func TestConnectionCannotUndoARevocationOfAnother(t *testing.T) {
 		"denial":                 {AddACL: &denial},
 		"denial removal":         {RemoveACL: &denial},
 		"password":               {AlterCredentials: &AlterCredentials{Name: "clerk", SHA256: &newTestUsers(t, 1)[0].SHA256}},
+		"password deletion":      {AlterCredentials: &AlterCredentials{Name: "clerk", SHA256: &Credential{}}},
 		"registration":           {PutUsers: &PutUsers{Mode: PutRegister, Users: []User{{Name: "clerk"}}}},
 		"revocation":             {DeleteUser: &DeleteUser{Name: "clerk"}},
 		"other user":             {DeleteUser: &DeleteUser{Name: "other"}},
@@ -47,7 +48,7 @@ func TestConnectionCannotUndoARevocationOfAnother(t *testing.T) {
 		{"denial", "denial removal", false}, {"revoke-all", "revoke-all", false},
 		{"filter of its name", "grant", false}, {"filter of its name", "password", true}, {"filter of another name", "grant", true}, {"grant", "password", true},
 		{"grant", "grant", true}, {"repeated grant", "grant", true}, {"password", "grant", true}, {"other user", "password", true},
-		{"grant", "revoke-all", true}, {"grant", "revocation", true}, {"revocation", "denial", true}, {"grant", "filter of all", true},
+		{"password", "password deletion", true}, {"grant", "revoke-all", true}, {"grant", "revocation", true}, {"revocation", "denial", true}, {"grant", "filter of all", true},
 	} {
 		for _, isOwn := range []bool{false, true} {
 			c := newPopulatedCatalog(t)
