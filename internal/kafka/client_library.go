@@ -32,6 +32,7 @@ const (
 	abortsAfterUnknownProducer
 	replacesFencedProducer
 	stopsAtFencedBatch
+	mayNotRepeatEndTxn
 
 	// The traits of consumers and admin clients.
 	leavesFailedPreferredReplica
@@ -93,6 +94,8 @@ var clientTable = []clientRow{
 	newClientRow(`^$`, `^kgo$`, clientProfile{traits: repeatsTimestamps | leavesFailedPreferredReplica}),
 	// KafkaJS, which declares no name, is the only known library that does not leave a failed preferred replica.
 	newClientRow(`^\S`, ``, clientProfile{traits: leavesFailedPreferredReplica}),
+	// It also sends each EndTxn only once, and cannot continue after an error.
+	newClientRow(`^ ?$`, ``, clientProfile{traits: mayNotRepeatEndTxn}),
 	newClientRow(`^kafka-python `, ``, clientProfile{traits: keepsPositionsInRejoin}),
 	// aiokafka sends ApiVersions without a name. The default ID of its consumer ends with a version.
 	newClientRow(`^ `, ``, clientProfile{traits: mayOmitUnconfirmedTopic}),

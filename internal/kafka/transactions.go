@@ -233,6 +233,7 @@ func (c *call) handleEndTxn(request *kmsg.EndTxnRequest) error {
 	end := transactions.EndRequest{
 		ID: request.TransactionalID, Producer: transactions.Producer{ID: request.ProducerID, Epoch: request.ProducerEpoch},
 		IsCommit: request.Commit, BumpsEpoch: c.version >= minBumpingEndTxnVersion, ConnectionTime: c.versions.openTime, Permit: c.permit,
+		MayBeUnrepeatable: c.hasTrait(mayNotRepeatEndTxn),
 	}
 	next, err := transactions.NoProducer, c.checkTransactionalID(auth.Produce, end.ID)
 	if err == nil {

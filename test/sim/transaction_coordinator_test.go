@@ -10,6 +10,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/node/transactions"
@@ -37,11 +38,41 @@ func TestEndTxnThatIsDelayedIntoALaterTermLeavesTheNextTransaction(t *testing.T)
 		_, coordinator := s.findCoordinator(id)
 		s.moveCoordinator(id, s.leader)
 		s.moveCoordinator(id, coordinator)
-		require.ErrorIs(t, s.awaitError(func(done func(error)) {
-			coordinator.process.node.GetTransactions().EndTransaction(delayed, func(_ transactions.Producer, err error) { done(err) })
-		}), node.ErrOutdatedConnection)
+		for _, delayed.MayBeUnrepeatable = range []bool{false, true} {
+			require.ErrorIs(t, s.awaitError(func(done func(error)) {
+				coordinator.process.node.GetTransactions().EndTransaction(delayed, func(_ transactions.Producer, err error) { done(err) })
+			}), node.ErrOutdatedConnection)
+		}
 		require.NoError(t, s.tryEnd(second, false))
 	})
+}
+
+// KafkaJS sends its EndTxn once, on the connection over which it has produced to the new coordinator's node.
+func TestUnrepeatableEndTxnCommitsAtANewCoordinator(t *testing.T) {
+	t.Parallel()
+	for _, returnsToFirst := range []bool{false, true} {
+		runScenario(t, 3, 3, func(s *scenario) {
+			id := s.createCoordinators(time.Hour, s.isRemoteCoordinator)
+			client := s.initClient(id, false)
+			s.runTransaction(client, true, "a")
+			s.writeTransaction(client, "b").isCommitRequested = true
+			_, first := s.findCoordinator(id)
+			if s.moveCoordinator(id, s.leader); returnsToFirst {
+				s.moveCoordinator(id, first)
+			}
+			_, coordinator := s.findCoordinator(id)
+			end := transactions.EndRequest{ID: id.name, Producer: client.producer, IsCommit: true, ConnectionTime: 1, MayBeUnrepeatable: true}
+			err := s.awaitError(func(done func(error)) {
+				coordinator.process.node.GetTransactions().EndTransaction(end, func(_ transactions.Producer, err error) { done(err) })
+			})
+			if !returnsToFirst {
+				require.NoError(t, err)
+				return
+			}
+			expectedtest.RequireFailure(t, err, node.ErrOutdatedConnection.Error())
+			s.initClient(id, false) // aborts it
+		})
+	}
 }
 
 func (s *scenario) createTopicGroups(name string, groupCount int) []ids.Group {

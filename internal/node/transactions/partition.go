@@ -34,6 +34,8 @@ type partition struct {
 	electionTime time.Duration
 	isLoaded     bool
 	isClosed     bool
+	// previousTermEndTime is no earlier than the end of this process's previous term in the group, or 0.
+	previousTermEndTime time.Duration
 
 	entries    map[string]*entry
 	byUpdate   list.List // of *entry, least recently updated first
@@ -78,14 +80,14 @@ func (s *Service) ensurePartition(topic *controller.Topic, index int) *partition
 		if p.group == g && p.isCurrent() {
 			return p
 		}
-		s.partitions[index] = nil
+		s.partitions[index], s.termEndTimes[index] = nil, s.Loop.Now()
 		p.close()
 	}
 	if g == nil || g.IsClosed || g.GetLeaderTerm() == 0 || s.IsStopped() {
 		return nil
 	}
 	p := &partition{service: s, group: g, term: g.GetTerm(), electionTime: s.Now() - g.GetLeaderAge(), entries: map[string]*entry{}}
-	p.writer.partition, p.lastSerial = p, p.term<<32
+	p.writer.partition, p.lastSerial, p.previousTermEndTime = p, p.term<<32, s.termEndTimes[index]
 	s.partitions[index] = p
 	p.readLog(g.GetState().LogStart)
 	return p

@@ -221,7 +221,10 @@ type EndRequest struct {
 	// connection than the ID's latest gets nodeerr.ErrOutdatedConnection, and cannot end the next transaction. So does one
 	// from a connection that may have been given up in an earlier term.
 	ConnectionTime time.Duration
-	Permit         appends.Permit // may be nil
+	// MayBeUnrepeatable means that the client may fail for good if its connection is closed. That connection then counts as
+	// given up only if it was open during an earlier term of this process, the usual reason to send it the request.
+	MayBeUnrepeatable bool
+	Permit            appends.Permit // may be nil
 }
 
 // isConnectionOutdated reports whether end may have been repeated on a newer connection, and could now affect a later transaction.
@@ -230,7 +233,11 @@ func (p *partition) isConnectionOutdated(e *entry, end EndRequest) bool {
 		return true
 	}
 	// The requests of earlier terms are unknown. A connection that has carried one in this term was not given up before it.
-	mayPredateRepetition := end.ConnectionTime < p.electionTime && end.ConnectionTime != e.connectionTime
+	trustedTime := p.electionTime
+	if end.MayBeUnrepeatable {
+		trustedTime = p.previousTermEndTime
+	}
+	mayPredateRepetition := end.ConnectionTime < trustedTime && end.ConnectionTime != e.connectionTime
 	return mayPredateRepetition && (e.isOngoing() && e.hasEndedInEpoch() || e.hasTimedOut(end.Producer))
 }
 

@@ -60,7 +60,8 @@ type Service struct {
 	*process.Context
 	Dependencies
 
-	partitions      [partitionCount]*partition // nil unless this node leads it
+	partitions      [partitionCount]*partition    // nil unless this node leads it
+	termEndTimes    [partitionCount]time.Duration // see partition.previousTermEndTime
 	checks          outcomeChecks
 	isCreatingTopic bool
 	sweepTime       time.Duration
@@ -115,6 +116,7 @@ func (s *Service) TickTransactions() {
 func (s *Service) ClosePartitions() {
 	for index, p := range s.partitions {
 		if s.partitions[index] = nil; p != nil {
+			s.termEndTimes[index] = s.Loop.Now()
 			p.close()
 		}
 	}
