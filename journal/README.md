@@ -9,6 +9,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [shards](shards.md): Per-group work runs in parallel phases over one WAL, and why not a WAL per shard.
 - [dense-servers](dense-servers.md): Fewer segment syncs and a pipelined loop, for 584 busy replicas per server.
 - [append-cost](append-cost.md): Assembly for the codecs, and where the rest of an append's processor time goes.
+- [assembly-removal](assembly-removal.md): What removing that assembly cost.
 - [cycle-length](cycle-length.md): A busy loop runs all tasks of a cycle before its shards, and no helper spins.
 - [small-nodes](small-nodes.md): A node with one core starts no pipeline.
 - [elections](elections.md): Liveness per pair of nodes, membership changes, and nodes that lose their disks.

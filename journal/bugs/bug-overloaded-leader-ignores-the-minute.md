@@ -6,7 +6,7 @@
 
 **Cause.** A group that had got no append for 2 s left its overloaded leader at once, logged as `commits stalled`. That leader still committed all that it admitted, so nothing forced the change.
 
-**Fix.** The waiver is removed. Such a group moves as `appends failing` once its minute has passed, and the leader refuses the excess until then.
+**Fix.** The waiver is removed. Such a group moves as `overload` or `appends failing` once its minute has passed, and the leader refuses the excess until then.
 
 **Rejected.** A waiver only after a change for a stopped node or by an operator (b8ad004e). It ends the flapping under a moving fault, but still allows two changes within seconds.
 
