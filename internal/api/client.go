@@ -106,14 +106,14 @@ func callPath[Response any](ctx context.Context, c *Client, method, path string,
 	if response.StatusCode >= http.StatusBadRequest {
 		return nil, decodeError(response)
 	}
-	result := new(Response)
-	if content, isBinary := any(result).(*Binary); isBinary {
-		if *content, err = io.ReadAll(response.Body); err != nil {
-			return nil, &Error{Code: CodeOutcomeUnknown, Message: fmt.Sprintf("read the response of %s: %v", c.serverURL, err)}
-		}
-		return result, nil
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, &Error{Code: CodeOutcomeUnknown, Message: fmt.Sprintf("read the response of %s: %v", c.serverURL, err)}
 	}
-	if err := json.NewDecoder(response.Body).Decode(result); err != nil {
+	result := new(Response)
+	if binary, isBinary := any(result).(*Binary); isBinary {
+		*binary = content
+	} else if err := json.Unmarshal(content, result); err != nil {
 		return nil, fmt.Errorf("decode the response to %s %s: %w", method, request.URL.Redacted(), err)
 	}
 	return result, nil
