@@ -1,6 +1,7 @@
 // Package deferral lets a congested disk write incompressible batches once. While the flush is deferred, the WAL retains
 // its files and segments get references to them. This package decides when, later replaces the references by ordinary
-// blocks, and deletes the files. journal/deferred-flush.md gives the reasons.
+// blocks, and deletes the files. journal/deferred-flush.md gives the reasons. It also trims expired records from the
+// first segment of a replica when space is short, which is the same kind of rewrite.
 package deferral
 
 import (
@@ -44,6 +45,8 @@ type Manager struct {
 
 	jobs      []job
 	stepCount int // the reads, writes and pauses of the current round that have not ended
+
+	isTrimming bool
 }
 
 // Init must precede any other call.
@@ -57,6 +60,7 @@ type groupState struct {
 	isInterrupted   bool
 	retryTime       time.Duration
 	unreadable      []unreadableExtent
+	lastTrim        trimAttempt
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)
@@ -104,6 +108,9 @@ func (m *Manager) TickDeferral() {
 		m.Scheduler.SetPressure(iosched.DeferredWrite, m.getJobPressure())
 		m.startJobs()
 		m.startRound()
+	}
+	if m.IsDue(trimSurveyInterval, 0) {
+		m.startTrim()
 	}
 	if err := m.WAL.TakeRetentionError(); err != nil {
 		m.Logger.Warn("could not retain WAL files; will retry", "error", err)

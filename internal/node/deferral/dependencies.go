@@ -61,6 +61,7 @@ type WAL interface {
 
 // Disk is implemented by diskspace.Monitor.
 type Disk interface {
+	GetCapacity() (freeBytes, totalBytes int64)
 	GetFreeBytes() int64
 	GetReserveBytes() int64
 	GetStoreError() error
