@@ -2,7 +2,8 @@
 
 **One StatefulSet, no operator.** The cluster already moves replicas and leaders itself, and `/readyz` means "all replicas in step". That is the condition that a
 rolling update and a disruption budget need. The cost is one pod at a time, where `rolling-restart` takes a rack. A StatefulSet per zone would give racks on older
-Kubernetes versions, but Kubernetes would then update all zones at once, and take a majority down.
+Kubernetes versions, but Kubernetes would then update all zones at once, and take a majority down. Kubernetes' own rolling update later
+[proved unsafe](bugs/bug-chart-update-stops-second-node.md) too.
 
 **Node IDs come from the label `apps.kubernetes.io/pod-index`,** so the server parses no pod name and the image needs no shell. The one thing that a manifest cannot
 compute is a port per node, hence the form `19000+id`. It also lets a fleet share one line in its config files.

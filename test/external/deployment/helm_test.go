@@ -44,6 +44,9 @@ type manifest struct {
 		Replicas int
 		Ordinals struct{ Start int }
 		Ports    []struct{ Port int }
+
+		UpdateStrategy struct{ Type string } `yaml:"updateStrategy"`
+
 		Template struct {
 			Metadata struct{ Annotations map[string]string }
 			Spec     struct {
@@ -305,6 +308,11 @@ func TestChartInitializesOnlyAtAnInstallationWithoutAClusterID(t *testing.T) {
 func TestChartRestartsNoNodeWhenItGrows(t *testing.T) {
 	small, large := renderChart(t, "--set=insecure=true"), renderChart(t, "--set=insecure=true,nodeCount=60")
 	require.Equal(t, small["StatefulSet/log"].Spec.Template, large["StatefulSet/log"].Spec.Template)
+}
+
+// A RollingUpdate of parallel pods does not wait for the pods with lower ordinals.
+func TestChartLeavesTheRestartOfNodesToTheOperator(t *testing.T) {
+	require.Equal(t, "OnDelete", renderChart(t, "--set=insecure=true")["StatefulSet/log"].Spec.UpdateStrategy.Type)
 }
 
 func TestChartNamesEachMistakeInItsValues(t *testing.T) {

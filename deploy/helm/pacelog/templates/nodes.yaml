@@ -47,8 +47,13 @@ spec:
   serviceName: {{ $name }}-nodes
   replicas: {{ .Values.nodeCount }}
   ordinals: {start: {{ .Values.firstNodeId }}}
-  # No pod is ready without a majority. Updates still replace one pod at a time.
+  # No pod is ready without a majority.
   podManagementPolicy: Parallel
+  # With Parallel, a RollingUpdate stops a pod while one with a lower ordinal is down or catching up, and ignores the
+  # disruption budget. `pacelog cluster rolling-restart` replaces the pods instead; see docs/kubernetes.md.
+  updateStrategy:
+    type: OnDelete
+    rollingUpdate: null # removes the default that an earlier installation has stored
   minReadySeconds: 10
   selector:
     matchLabels: {{- $labels | nindent 6 }}
@@ -56,7 +61,7 @@ spec:
     metadata:
       labels: {{- $labels | nindent 8 }}
       annotations:
-        # A changed setting restarts the nodes. The cluster ID needs no restart.
+        # A changed setting marks the pods as outdated. The cluster ID needs no restart.
         checksum/config: {{ omit (include "pacelog.config" . | fromYaml) "cluster-id" | toJson | sha256sum | quote }}
         {{- with .Values.podAnnotations }}
         {{- toYaml . | nindent 8 }}
