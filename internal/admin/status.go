@@ -60,8 +60,8 @@ func (c *clusterState) classifyGroups() groupFindings {
 	// Without the next moves, a rebalancing would seem to end after each round of moves.
 	nextMoves := controller.GetNextMoves(c.catalog, c.getControllerView())
 	for _, group := range c.describeGroups(c.catalog.GetGroupIDs()) {
-		if c.catalog.IsHiddenGroup(group.ID) && c.catalog.GetRestoringBackup(group.ID) != "" {
-			continue // it has no leader until its upload has ended, and no client waits for it
+		if c.catalog.IsGroupOfRestoringTopic(group.ID) {
+			continue
 		}
 		if group.Health == api.GroupLeaderless {
 			findings.leaderless = append(findings.leaderless, group.Name)

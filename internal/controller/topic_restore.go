@@ -56,6 +56,12 @@ func (c *Catalog) GetRestoringBackup(id ids.Group) string {
 	return ""
 }
 
+// IsGroupOfRestoringTopic reports whether the group belongs to a topic that is being restored into a running cluster.
+// It has no leader until its upload has ended, and no client waits for it.
+func (c *Catalog) IsGroupOfRestoringTopic(id ids.Group) bool {
+	return c.GetRestoringBackup(id) != "" && c.IsHiddenGroup(id)
+}
+
 // IsRestoring reports whether the topic is hidden until its restore finishes.
 func (t *Topic) IsRestoring() bool { return t.IsHidden() && t.Deletion == nil }
 

@@ -139,7 +139,7 @@ func (d *Driver) ReconcileGroups(catalog *controller.Catalog, localGroups []ids.
 	d.placedCount = 0
 	for _, id := range localGroups {
 		placement := catalog.Groups[id]
-		if slices.Contains(placement.Voters, d.Config.ID) {
+		if slices.Contains(placement.Voters, d.Config.ID) && !catalog.IsGroupOfRestoringTopic(id) {
 			d.placedCount++
 		}
 		if !catalog.IsRestoredGroup(id) {

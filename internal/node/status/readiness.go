@@ -95,7 +95,7 @@ func (r *Reporter) findUnverifiedGroup() (reason, groupName string) {
 		switch placement := r.Metadata.GetCatalog().Groups[id]; {
 		case r.hasLostVoter(id):
 			return fmt.Sprintf("group %s still counts on the replica that this node has lost", placement.GetName()), placement.GetName()
-		case !r.isGroupOffline(placement):
+		case !r.isGroupOffline(placement) && !r.Metadata.GetCatalog().IsGroupOfRestoringTopic(id):
 			return fmt.Sprintf("no leader of group %s has confirmed that it needs no data from this node", placement.GetName()), placement.GetName()
 		}
 	}
@@ -151,7 +151,7 @@ func (r *Reporter) isMetadataLearnerBehind() bool {
 
 // addReadiness requires the replicas that are placed on this node, and those that vote until they have moved.
 func (r *Reporter) addReadiness(g *group.Group, survey *replicaSurvey) {
-	if g.Placement == nil {
+	if g.Placement == nil || g.Placement.IsRestored && r.Metadata.GetCatalog().IsGroupOfRestoringTopic(g.ID) {
 		return
 	}
 	isPlaced, isInStep := slices.Contains(g.Placement.Voters, r.Config.ID), r.isVerifiedInStep(g)
