@@ -72,6 +72,9 @@ func (t *topicTraffic) addReplicas(catalog *controller.Catalog, replicas []node.
 			continue
 		}
 		current[group.ID] = increase
+		if controller.IsHiddenName(group.Topic) { // a deleted topic keeps its groups until the purge
+			continue
+		}
 		// A lower counter belongs to a replica that was opened again.
 		if previous := t.previous[group.ID]; previous.RecordCount <= increase.RecordCount && previous.Bytes <= increase.Bytes {
 			increase.RecordCount -= previous.RecordCount

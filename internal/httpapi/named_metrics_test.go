@@ -37,6 +37,23 @@ func TestTopicCountersAreBoundedAndNeverFall(t *testing.T) {
 	}
 }
 
+func TestDeletedTopicHasNoLabel(t *testing.T) {
+	const id = ids.Group(2)
+	var traffic topicTraffic
+	addReport := func(topicName string, recordCount int64) {
+		catalog := &controller.Catalog{
+			Topics: map[string]*controller.Topic{topicName: {Name: topicName}},
+			Groups: map[ids.Group]*controller.Group{id: {ID: id, Topic: topicName}},
+		}
+		traffic.addReplicas(catalog, []node.ReplicaReport{{Group: id, Acknowledged: node.Traffic{RecordCount: recordCount}}})
+	}
+	addReport("events", 10)
+	addReport("events~deleted-2", 10)
+	require.Empty(t, traffic.totals)
+	addReport("events", 13)
+	require.Equal(t, map[string]node.Traffic{"events": {RecordCount: 3}}, traffic.totals, "after an undeletion")
+}
+
 func TestLagSeriesAreBoundedAndKeepTheLargest(t *testing.T) {
 	var groups []api.ConsumerGroup
 	addGroup := func(name string, lag api.Lag) {
