@@ -15,6 +15,8 @@ type TopicPartitions struct {
 	TopicID       string  `json:"topic_id"` // empty from an older node
 	Partitions    []Empty `json:"partitions"`
 	KeyPartitions []int32 `json:"key_partitions"`
+	// KafkaAddresses is empty from an older node.
+	KafkaAddresses []string `json:"kafka_addresses"`
 }
 
 // KeyValue belongs to a record or a header. nil is a missing key, or a tombstone.

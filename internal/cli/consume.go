@@ -73,7 +73,8 @@ null for a timestamp outside the years 0 to 9999. A key or value that is not UTF
 or value_base64. Use it for values that may contain line breaks, and with 'produce --format records' to copy a topic.
 
 --key, --since and --until filter on the server, through --server. Times are the records' timestamps, in any
-order. --key reads the partitions that the key maps to, also from before the topic gained partitions.`,
+order. --key reads the partitions that the key maps to, also from before the topic gained partitions. If those
+have no match, it reads the others too, unless --from or --follow is given.`,
 		Example: `  pacelog consume events
   pacelog consume telemetry --from end --follow --json
   pacelog consume telemetry --group 3 --from 1200 --count 10

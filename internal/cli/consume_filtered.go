@@ -111,13 +111,34 @@ func (c *filteredConsumer) readGroups(ctx context.Context) error {
 		if err := c.visitGroups(ctx, groups, c.readGroup); err != nil {
 			return err
 		}
-		if !c.options.isFollowing || !retry.Sleep(ctx, fetchMaxWait) {
+		if !c.options.isFollowing {
+			return c.searchUnmappedGroups(ctx)
+		}
+		if !retry.Sleep(ctx, fetchMaxWait) {
 			return nil
 		}
 		if groups, err = c.listGroups(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+// searchUnmappedGroups reads the remaining groups if those that the key maps to have no match. A copy of a grown topic
+// keeps each record's group, but not the earlier group counts that explain it.
+func (c *filteredConsumer) searchUnmappedGroups(ctx context.Context) error {
+	if !c.selectsGroupsByKey() || c.printedCount > 0 || c.options.from != "start" {
+		return nil
+	}
+	c.options.isEveryGroup = true
+	groups, err := c.listGroups(ctx)
+	if groups = slices.DeleteFunc(groups, func(group int32) bool { return c.ranges[group] != nil }); len(groups) == 0 {
+		return err
+	}
+	fmt.Fprintf(c.warnings, "They have no match. Reading the other %s.\n", formatCount(len(groups), "group"))
+	if err := c.visitGroups(ctx, groups, c.findRange); err != nil {
+		return err
+	}
+	return c.visitGroups(ctx, groups, c.readGroup)
 }
 
 func (c *filteredConsumer) visitGroups(ctx context.Context, groups []int32, visit func(context.Context, int32) error) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
+	"pacelog/internal/api"
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/retry"
@@ -85,6 +87,22 @@ func (c *connectionFlags) listBrokers(ctx context.Context, servers []string) (br
 	return brokers, len(list.Nodes), nil
 }
 
+// loadTopicBrokers takes the brokers from the topic's description, for a user who may not list the nodes.
+func (c *connectionFlags) loadTopicBrokers(ctx context.Context, name string) error {
+	client, err := c.newAdminClient()
+	if err != nil {
+		return err
+	}
+	topic, err := retryTransient(ctx, c.timeout, func() (*api.TopicPartitions, error) { return client.GetTopicPartitions(ctx, name, nil) })
+	if err != nil {
+		return fmt.Errorf("look up topic %s: %w", name, err)
+	}
+	if c.brokers = topic.KafkaAddresses; len(c.brokers) == 0 {
+		return errors.New("--server runs a release that gives the Kafka addresses only to a user with the admin right; give --brokers instead")
+	}
+	return nil
+}
+
 // getKafkaOptions returns the client options for the flags, after loadBrokers.
 func (c *connectionFlags) getKafkaOptions() []kgo.Opt {
 	options := []kgo.Opt{
@@ -131,7 +149,11 @@ func (c *connectionFlags) openTopic(ctx context.Context, name string) (*kgo.Clie
 	if err := controller.ValidateTopicName(name); err != nil {
 		return nil, nil, err
 	}
-	if err := c.loadBrokers(ctx); err != nil {
+	err := c.loadBrokers(ctx)
+	if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal && refusal.StatusCode == http.StatusForbidden {
+		err = c.loadTopicBrokers(ctx, name)
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	logins := &loginMonitor{}

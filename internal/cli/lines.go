@@ -37,15 +37,22 @@ func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
 type lineReader struct {
 	scanner       *bufio.Scanner
 	lineNumber    int // of the line that readLine last returned or failed on
+	maxBytes      int // of one line
 	isAfterCR     bool
 	searchedBytes int // of an unfinished line; searching them again would take quadratic time
 }
 
 func newLineReader(input io.Reader) *lineReader {
 	r := &lineReader{scanner: bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(input, 256<<10), unicode.BOMOverride(transform.Nop)))}
-	r.scanner.Buffer(make([]byte, 256<<10), maxLineBytes+2)
+	r.setMaxBytes(maxLineBytes)
 	r.scanner.Split(r.splitLine)
 	return r
+}
+
+// setMaxBytes must precede the first readLine.
+func (r *lineReader) setMaxBytes(maxBytes int) {
+	r.maxBytes = maxBytes
+	r.scanner.Buffer(make([]byte, 256<<10), maxBytes+2)
 }
 
 // splitLine ends a line at LF, CRLF or CR.
@@ -89,7 +96,7 @@ func (r *lineReader) readLine() ([]byte, error) {
 	}
 	r.lineNumber++
 	if errors.Is(err, bufio.ErrTooLong) {
-		return nil, fmt.Errorf("is longer than %d bytes", maxLineBytes)
+		return nil, fmt.Errorf("is longer than %d bytes", r.maxBytes)
 	}
 	return nil, fmt.Errorf("cannot be read: %w", err)
 }

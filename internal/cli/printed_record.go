@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"time"
 	"unicode/utf8"
 
@@ -69,8 +68,8 @@ func parsePrintedRecord(line []byte) (*kgo.Record, error) {
 		return nil, err
 	}
 	record := &kgo.Record{Partition: *printed.Group, Timestamp: time.UnixMilli(*printed.TimestampMillis), Key: key, Value: value}
-	if record.Timestamp.IsZero() {
-		return nil, fmt.Errorf("the Kafka client would replace timestamp_ms %d with the current time", *printed.TimestampMillis)
+	if record.Timestamp.IsZero() { // franz-go replaces the zero time with the current one, and then truncates to milliseconds
+		record.Timestamp = record.Timestamp.Add(time.Nanosecond)
 	}
 	for _, header := range printed.Headers {
 		if key, value, err = header.decodeFields(); err != nil {

@@ -106,11 +106,13 @@ type produceResult struct {
 
 // producer appends lines and tracks the outcome of each.
 type producer struct {
-	client   *kgo.Client
-	topic    *topicInfo
-	options  produceOptions
-	keyField keyField
-	failed   chan struct{} // closed at the first failed record
+	client *kgo.Client
+	// largeRecordClient is nil without --format records; see sendLargeRecord.
+	largeRecordClient *kgo.Client
+	topic             *topicInfo
+	options           produceOptions
+	keyField          keyField
+	failed            chan struct{} // closed at the first failed record
 
 	blankLineCount atomic.Int64
 	requests       *produceRequestCounter
@@ -183,8 +185,15 @@ func newProducer(ctx context.Context, connection *connectionFlags, topicName str
 	if client, err = kgo.NewClient(append(connection.getKafkaOptions(), clientOptions...)...); err != nil {
 		return nil, err
 	}
+	var largeRecordClient *kgo.Client
+	if isCopy {
+		if largeRecordClient, err = newLargeRecordClient(append(connection.getKafkaOptions(), clientOptions...)); err != nil {
+			client.Close()
+			return nil, err
+		}
+	}
 	return &producer{
-		client: client, topic: topic, options: options, keyField: newKeyField(options.keyField), compressor: compressor,
+		client: client, largeRecordClient: largeRecordClient, topic: topic, options: options, keyField: newKeyField(options.keyField), compressor: compressor,
 		failed: make(chan struct{}), pendingLines: map[int]int64{}, requests: requests, transfers: &connection.transfers,
 	}, nil
 }
@@ -193,13 +202,18 @@ func newProducer(ctx context.Context, connection *connectionFlags, topicName str
 // records in flight. It gives up after timeout without an answer.
 func (p *producer) run(ctx context.Context, input io.Reader, timeout time.Duration) (produceResult, error) {
 	defer p.client.Close()
+	lines := newLineReader(input)
+	if p.largeRecordClient != nil {
+		defer p.largeRecordClient.Close()
+		lines.setMaxBytes(maxRecordLineBytes)
+	}
 	stalled, markStalled := context.WithCancelCause(context.Background())
 	defer markStalled(nil)
 	go p.watchProgress(stalled, markStalled, timeout)
 
 	// A read of standard input cannot be interrupted, so it may outlive this call.
 	inputErrs := make(chan error, 1)
-	go func() { inputErrs <- p.sendLines(newLineReader(input)) }()
+	go func() { inputErrs <- p.sendLines(stalled, lines) }()
 	var err error
 	select {
 	case err = <-inputErrs:
@@ -213,6 +227,9 @@ func (p *producer) run(ctx context.Context, input io.Reader, timeout time.Durati
 	p.mutex.Unlock()
 	for stalled.Err() == nil && p.hasPendingLines() {
 		_ = p.client.Flush(stalled) // fails only when stalled is done
+		if p.largeRecordClient != nil {
+			_ = p.largeRecordClient.Flush(stalled)
+		}
 	}
 
 	p.mutex.Lock()
@@ -246,7 +263,7 @@ func (p *producer) watchProgress(ctx context.Context, markStalled context.Cancel
 	}
 }
 
-func (p *producer) sendLines(lines *lineReader) error {
+func (p *producer) sendLines(ctx context.Context, lines *lineReader) error {
 	for {
 		previousLine := max(lines.lineNumber, p.options.firstLine-1)
 		line, err := lines.readLine()
@@ -266,6 +283,12 @@ func (p *producer) sendLines(lines *lineReader) error {
 			return fmt.Errorf("line %d %w", lines.lineNumber, err)
 		}
 		lineNumber, recordBytes := lines.lineNumber, measureRecord(record)
+		if recordBytes > p.getMaxBatchedBytes() {
+			if !p.sendLargeRecord(ctx, lineNumber, record) {
+				return nil
+			}
+			continue
+		}
 		if !p.startLine(lineNumber) {
 			return nil
 		}
@@ -283,11 +306,19 @@ func (p *producer) buildRecord(line []byte) (*kgo.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	const batchOverheadBytes = 100 // the batch header and the record's lengths
-	if size, limit := measureRecord(record), p.topic.maxBatchBytes-batchOverheadBytes; size > limit {
+	if size, limit := measureRecord(record), p.getMaxBatchedBytes(); size > limit {
+		if p.largeRecordClient != nil {
+			return record, checkLargeRecord(record, p.topic.maxBatchBytes)
+		}
 		return nil, fmt.Errorf("has %d bytes with its key; the topic's max.message.bytes allows %d", size, limit)
 	}
 	return record, nil
+}
+
+// getMaxBatchedBytes returns the largest result of measureRecord that is sure to fit into an uncompressed batch.
+func (p *producer) getMaxBatchedBytes() int {
+	const batchOverheadBytes = 100 // the batch header and the record's lengths
+	return p.topic.maxBatchBytes - batchOverheadBytes
 }
 
 func measureRecord(record *kgo.Record) int {

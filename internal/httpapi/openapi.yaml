@@ -112,6 +112,10 @@ paths:
                 properties:
                   topic: {type: string}
                   topic_id: {$ref: "#/components/schemas/TopicID"}
+                  kafka_addresses:
+                    description: The Kafka addresses of the answering node and of the listed partitions' leaders.
+                    type: array
+                    items: {type: string}
                   key_partitions:
                     description: With a key, where the default partitioners of Kafka and librdkafka have put it under any partition count.
                     type: array

@@ -76,6 +76,8 @@ type topicResponse struct {
 	TopicID       string              `json:"topic_id"`
 	Partitions    []partitionResponse `json:"partitions"`
 	KeyPartitions []int               `json:"key_partitions,omitempty"`
+	// KafkaAddresses lets a user without the admin right bootstrap a Kafka client.
+	KafkaAddresses []string `json:"kafka_addresses,omitempty"`
 }
 
 type partitionResponse struct {
@@ -115,8 +117,24 @@ func (s *Server) getTopic(w http.ResponseWriter, r *http.Request, principal *aut
 			response.Partitions = append(response.Partitions, s.describePartition(partition{topic, index}))
 		}
 	}
+	response.KafkaAddresses = s.listKafkaAddresses(response.Partitions)
 	writeJSON(w, http.StatusOK, &response)
 	return nil
+}
+
+// listKafkaAddresses returns the addresses of this node and of the leaders of partitions, which are likely to be running.
+func (s *Server) listKafkaAddresses(partitions []partitionResponse) (addresses []string) {
+	nodes, isListed := s.node.GetCatalog().Nodes, map[ids.Node]bool{}
+	addNode := func(id ids.Node) {
+		if registered := nodes[id]; registered != nil && registered.KafkaAddress != "" && !isListed[id] {
+			addresses, isListed[id] = append(addresses, registered.KafkaAddress), true
+		}
+	}
+	addNode(s.node.GetID())
+	for _, described := range partitions {
+		addNode(described.Leader)
+	}
+	return addresses
 }
 
 func (s *Server) describePartition(target partition) partitionResponse {
