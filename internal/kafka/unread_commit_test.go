@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"fmt"
 	"net"
 	"sync"
 	"testing"
@@ -8,10 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/expectedtest"
 )
 
-// A listener that is served late keeps the first commit and its close in the kernel, as a pause of the process does.
-func TestUnreadCommitOfAClosedConnectionIsStoredWhenItIsRead(t *testing.T) {
+// runUnreadCommit commits offset 2 on a connection that closes, and then offset 4 on the returned one. A listener that is
+// served late keeps the first commit and its close in the kernel, as a pause of the process does.
+func runUnreadCommit(t *testing.T) *consumer {
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait) // runs after the harness has closed the server
 	h := startHarness(t)
@@ -29,7 +33,20 @@ func TestUnreadCommitOfAClosedConnectionIsStoredWhenItIsRead(t *testing.T) {
 
 	serving.Go(func() { _ = h.server.Serve(listener) }) // finishCommit reports a failure
 	requireCode(t, nil, closed.finishCommit())
-	c.requireOffset(2)
+	return c
+}
+
+func TestUnreadCommitOfAClosedConnectionIsStoredWhenItIsRead(t *testing.T) {
+	runUnreadCommit(t).requireOffset(2)
+}
+
+// Unlike a commit that the network delays, this one has reached the node's host before the later one.
+func TestUnreadCommitOfAClosedConnectionDoesNotReplaceALaterCommit(t *testing.T) {
+	var err error
+	if offset := runUnreadCommit(t).fetchOffset().Offset; offset != 4 {
+		err = fmt.Errorf("offset %d has replaced the acknowledged offset 4", offset)
+	}
+	expectedtest.RequireFailure(t, err, "offset 2 has replaced")
 }
 
 // runWithBlockedLoop keeps the server from reading its sockets during action.
