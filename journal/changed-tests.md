@@ -224,3 +224,61 @@ the two fixtures below that gained a miss share, had no second reader.
 | `TestSlowDiskLeadsNoGroupAfterARestartOfAllNodes` | It is no longer an expected failure | The same case, and also the longest logs and writes of 850 ms |
 | `bench/scenarios/leadership/hot-groups.yaml` | It sends random bytes. Leaders compressed its telemetry, so it no longer filled the link | The same rates and limits; [harder](stepdown-flapping.md#each-remaining-detector-switched-off) |
 | The simulator's check that referenced WAL files exist | It compared the path without its data directory, so seed 910482 failed with the file on a second disk | It compares the path by which the node knows the file. Both planted deletions of WAL files are still caught |
+
+## Between 0.5.0 and 0.6.0
+
+A model that had not written the changes read every difference from 68409b15 in the tests and their tools, up to 3cea2ba9. Two test functions were removed, and both have a replacement.
+
+### Strictness restored
+
+All pass in the restored form.
+
+| Test | What it had lost |
+|---|---|
+| `TestGroupsThatGetNoAppendLeaveAnOverloadedLeaderAfterItsMinute` | Its predecessor, `...WithinItsMinute`, demanded a breach of the one-minute rule. The replacement counted only the final leaders. It checks each group's changes and their reasons again |
+| `TestLostPageOfAbortedTransactionsIsRebuilt` | A read before the gap now succeeds, and could end anywhere. It must end at the gap |
+| `TestUndeletionNeedsAFreeNameAndTakesTheLastTopic` | It ignored the two new fields, and with them the groups' generations. It compares those again |
+
+### Accepted
+
+| Change | Verdict |
+|---|---|
+| `TestBackupNamesTheTransactionsThatItMaySplit` is removed | It asserted the bug. `TestBackupRestoresWholeTransactionsWithTheirConsumerOffsets` requires whole transactions, and `TestBackupWithoutACutIsNotRestorableWhole` keeps the naming |
+| `TestVolumeIsRefusedAfterADeletionWithoutIt` | It asserted the bug: the deleted group had already replaced the volume. The refusal is now required for a sole replica, and a new test requires the return otherwise |
+| `TestKafkaSequences`, `TestGetReturnsNoReplacedValueOfAKeyWithTwoPartitioners`, `checkTransactionTimeout` | Each asserted a wrong answer, and asserts the right one exactly. A second user is still refused, and the timed-out records stay hidden |
+| `TestGetFollowsTombstonesTransactionsGrowthAndDeletion`, `TestDivergedLineagesRefuseEachOther`, `TestFailedMetadataRecoveryFencesNoNode`, `TestErasureDeletesAFileThatWasReplacedInPart`, `TestRollingUpgradeFromTheRelease` | Stricter |
+| `TestFollowerWithASaturatedDiskDelaysNoOtherGroup`, `TestSlowDiskLeadsNoGroupAfterARestartOfAllNodes` | No longer expected failures |
+| `TestTransactionsAreRefusedBeforeTheUpgradeIsFinalized` | Its catalog was finalized, against its name. The assertions are the same |
+| The data directory's tests report damage twice | One report no longer quarantines, which `TestDamageThatPassesStartsNoIncarnation` requires |
+| The segment model releases skipped files before it requires an empty directory | The node does so once the replica is in step |
+| `TestIdleFollowersNoticeALostResignation` postpones the former leader's election | Otherwise its pre-vote would pass the test without the digest |
+| `TestF08RestartDoesNotReadRetainedData` bounds its first round | The sizes and assertions are the same. Only an overshoot on a slow host is removed |
+| The simulator has two more faults, and a file that they have hit may be reported as damaged | That excuses the log line, for the rest of the run, and no lost record. Every seed's history changes |
+| The simulator starts a fifth of its runs at version 4 and a fifth at 5, instead of two fifths at 4 | Both upgrades exist |
+| The codecs' tests no longer compare with the assembly | It is removed. The round trips remain |
+| Cluster version 6, signatures, fakes, two planted bugs' patterns, new names of Kafka requests and settings | They follow the API |
+
+### Tests that were loosened before 0.5.0
+
+| Test | Verdict |
+|---|---|
+| `TestPacingUsesSpareBandwidthWithinTheLatencyTarget` | Four of its six throttles had their old limits nowhere. All four miss them, with a p99 of 33 to 67 ms against 12 to 35. They join the expected failure `TestUnknownThrottleKeepsTheLatencyTarget` |
+| `TestDelayFromOtherProgramsDoesNotStarveBackgroundWork` | Its two old ratios are already an expected failure, with the old values |
+| `TestPacketLossOnClientLinksAloneMovesTheGroups` | The old workload of 20 appends/s still moves no group. It is the expected failure `TestPacketLossOnLightlyUsedClientLinksMovesTheGroups` |
+| The import's header cases | Restored in `TestImportRefusesALaterRowThatMayNotBeAUser`. The row `0,1` became a user, which is fixed |
+| The simulator skips the coordinators' availability | `TestTransactionCommitsWhileItsCoordinatorStaysFaulty` runs each of the 15 lasting faults with the same timeout, and passes. The random runs still skip these groups |
+| The simulator writes no logs of versions 2 and 3 | Not restored: no node runs at those versions |
+| Delayed offset commits | A commit that the network delays has the same bytes and times as a rewind before a close, so those tests demanded the impossible. One that waits unread in the node's kernel differs: it is the expected failure `TestUnreadCommitOfAClosedConnectionDoesNotReplaceALaterCommit`. The tests of delayed deletions of consumer groups, and the nine expected failures that became limits, were not reviewed again |
+| The models of damaged WALs | Not restored. They still require a record at its offset wherever the intact writes prove it, and otherwise a refusal and an export. `TestIntactWritesDoNotShowWhetherALostLeaderKeptARecord` has two histories that the old rule could not both satisfy, with five voters |
+| The audit's `forgotten` | Unchanged. Without the excuse, one run had four second changes within a minute, all `no leader at startup` during the recoveries, which need an election. `--accept-loss` is needed because the scenario may name the shorter fenced copy; with either copy as the source, that run recovered every group without it |
+
+### New tests that depended on the schedule
+
+The new process tests ran 4 times on three loaded cores, 3 times with the race detector, and once with 6 s before each command and 12 s before each kill.
+The new tests of `kafka`, `httpapi`, `auth`, `backup`, `admin` and `loop` ran 15 times with the race detector, and those of the first two at least 50 times without.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestBackupReportsAForgottenNodeThatAPeerKnows` | [A bug of the node](bugs/bug-reopened-node-finds-its-port-in-use.md) | There |
+| `TestDelayedRequestUndoesNoLaterChangeOfUsers` | A connection without a first request is closed after 10 s | It sends a read first |
+| `checkTransactionTimeout` | Its second transaction had to commit within 3 s. Found by reading | It is repeated only if it has taken longer than that |
