@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -362,7 +363,7 @@ func (c *call) encodeFetchPartition(request *kmsg.FetchRequest, result *node.Gro
 		chunks = nil
 	case len(chunks) == 0 && result.NextOffset > result.Offset &&
 		(c.hasTrait(acceptsLateEmptyBatch) || int64(request.MaxWaitMillis) <= maxCompactedEndWait.Milliseconds()):
-		chunks = [][]byte{c.buildSkippingBatch(result.Offset, result.NextOffset)}
+		chunks = [][]byte{c.buildSkippingBatch(result.Offset, result.NextOffset, result.LastTerm)}
 	}
 	hasAddressHint := c.addPreferredEndpoint(hints, preferredReplica)
 	isRedirect := result.Group != 0 && (code == kerr.NotLeaderForPartition.Code || code == kerr.FencedLeaderEpoch.Code)
@@ -402,11 +403,13 @@ func (c *call) encodeFetchPartition(request *kmsg.FetchRequest, result *node.Gro
 
 // buildSkippingBatch moves a consumer past offsets without a record for it. librdkafka doubles its fetch size after each
 // response without a record, and reports MSG_SIZE_TOO_LARGE from 1 GiB on, so it gets a marker that ends no transaction.
-func (c *connection) buildSkippingBatch(offset, nextOffset int64) batch.Batch {
+// The client keeps the batch's epoch with its position, and needs it to notice a recreated topic.
+func (c *connection) buildSkippingBatch(offset, nextOffset int64, lastTerm uint64) batch.Batch {
+	epoch := cmp.Or(int32(lastTerm), -1)
 	if !c.hasTrait(takesEmptyBatchForLargeRecord) {
-		return batch.BuildEmpty(offset, nextOffset, -1)
+		return batch.BuildEmpty(offset, nextOffset, epoch)
 	}
 	marker := batch.BuildMarker(batch.Marker{ProducerID: -1, ProducerEpoch: -1, IsCommit: true}, -1)
-	marker.SetPosition(nextOffset-1, -1)
+	marker.SetPosition(nextOffset-1, epoch)
 	return marker
 }

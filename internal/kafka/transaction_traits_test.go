@@ -14,7 +14,8 @@ func TestLibrdkafkaGetsAControlRecordForSkippedOffsets(t *testing.T) {
 	for software, expectedRecordCount := range map[string]int{"librdkafka 2.16.0": 1, "apache-kafka-java 4.4.0": 0} {
 		c := &connection{}
 		c.profile.Store(findClientProfile(software, ""))
-		skipping := c.buildSkippingBatch(5, 9)
+		skipping := c.buildSkippingBatch(5, 9, 3)
+		require.EqualValues(t, 3, skipping.GetLeaderEpoch(), software)
 		require.EqualValues(t, 9, skipping.GetNextOffset(), software)
 		require.EqualValues(t, expectedRecordCount, skipping.GetRecordCount(), software)
 		require.Equal(t, expectedRecordCount == 1, skipping.IsControl(), software)

@@ -10,6 +10,9 @@
 
 **Rejected.** The marker for all clients: kafka-go's handling of the empty batch is already delicate, and no other needs it.
 
+**A follow-up,** found by a model testing that fix. Both kinds of batch had the leader epoch -1, which clients kept with their position, so they no longer noticed a recreated topic. They now have the term of the last skipped offset.
+The current term would not do, because later records can have a lower one.
+
 **Cost.** None.
 
-**Test.** `TestLibrdkafkaGetsAControlRecordForSkippedOffsets`.
+**Test.** `TestLibrdkafkaGetsAControlRecordForSkippedOffsets`, `TestReadOfOnlyAbortedRecordsReportsTheirTerm`.

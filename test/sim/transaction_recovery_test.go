@@ -31,3 +31,19 @@ func TestGapInACoordinatorsLogFencesTheProducersBeforeIt(t *testing.T) {
 		require.ErrorIs(t, s.tryEnd(open, true), replica.ErrFencedEpoch)
 	})
 }
+
+func TestReadOfOnlyAbortedRecordsReportsTheirTerm(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 3, 3, func(s *scenario) {
+		first := s.createCoordinators(time.Hour, nil)
+		aborted := s.writeTransaction(s.initClient(first, true), "a")
+		open := s.writeTransaction(s.initClient(&transactionalID{name: "other", timeout: time.Hour}, true), "b")
+		require.NoError(t, s.tryEnd(aborted, false))
+		s.waitUntil("the marker", time.Second, func() bool { return len(aborted.endedGroups) > 0 })
+		read := s.readCommitted(s.leader, 0)
+		require.Empty(t, read.Chunks)
+		require.EqualValues(t, 1, read.NextOffset)
+		require.EqualValues(t, s.getDataModel().batches[0].GetLeaderEpoch(), read.LastTerm)
+		require.NoError(t, s.tryEnd(open, false))
+	})
+}

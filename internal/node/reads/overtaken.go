@@ -38,6 +38,9 @@ func (r *pendingRead) updateOvertakenParts() {
 			part.LostOffsetCount += lost.End - lost.Start
 		}
 		isEmpty := len(part.Chunks) == 0
+		if isEmpty && part.NextOffset > part.Offset {
+			part.LastTerm = state.group.GetTermStarts().GetTermAtOffset(part.NextOffset - 1)
+		}
 		if isEmpty && part.NextOffset < state.group.GetState().LogStart {
 			r.checkPart(index) // Retention has overtaken the part, which gets the error of a new read.
 		} else if advanceOvertakenPosition(state.group, &part.Position) {

@@ -26,6 +26,8 @@ type GroupRead struct {
 	// below Offset. NextOffset can pass Offset with no chunk, where compaction removed everything.
 	Chunks     [][]byte
 	NextOffset int64
+	// LastTerm is the term of the offset before NextOffset, or 0. Only a successful read without a chunk has it.
+	LastTerm uint64
 	// PurgePoint and LostOffsetCount, which counts what recoveries have given up, are as of the end of a successful read.
 	PurgePoint, LostOffsetCount int64
 	// LaggingNodes are the followers that would refuse the read. Only a leader lists them, for LeaderOrFollower.
