@@ -46,6 +46,15 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A not-found report skipped a backup's check for forgotten groups](bug-not-found-report-skips-forgotten-group-check.md)
 - [A restore waited silently for a full node without a usable replacement](bug-restore-waits-for-unusable-replacement.md)
 - [With one replica, a restore and the decommissioning of a full node wait for each other (open)](bug-restore-of-sole-replica-on-full-leaving-node.md)
+- [A topic's deletion failed a running backup](bug-backup-fails-at-deleted-topic.md)
+- [A restore committed a part of a transaction](bug-backup-splits-transaction.md)
+- [A backup and a verification took quadratic time](bug-backup-time-is-quadratic.md)
+- [A response that ended early failed a backup at once](bug-cut-response-ends-backup.md)
+- [A delayed grant followed its removal](bug-delayed-grant-restores-access.md)
+- [A backup that could not be restored whole verified as intact](bug-incomplete-backup-verifies.md)
+- [A restore succeeded while one replica held the data](bug-restore-trusts-outdated-list.md)
+- [A restored or undeleted topic missed the checks of a created one](bug-restored-topic-is-not-treated-as-new.md)
+- [The restore of one topic kept `/readyz` at 503](bug-topic-restore-fails-readiness.md)
 
 ## Recovery and copied disks
 
@@ -118,6 +127,15 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A replica that was removed and added again gives up committed records](bug-readded-replica-gives-up-committed-records.md)
 - [A recovery that kept discarded batches gave wrong answers](bug-kept-discarded-batches-give-wrong-answers.md)
 - [A recovery from segments of release 0.3.0 forgets named producers](bug-segments-of-older-release-lack-named-producers.md)
+- [`append-displaced` looped, duplicated resent batches, and refused the largest records](bug-append-displaced-limits.md)
+- [Mounting a volume hid appends that the node had acknowledged without it](bug-bare-mount-point-hides-acknowledged-appends.md)
+- [One damaged block kept its neighbours out of a displaced copy](bug-displaced-copy-skips-extent.md)
+- [Two recovered sides both acknowledged appends after they had met](bug-diverged-sides-both-acknowledge.md)
+- [A recovery that lost an undeletion purged the topic](bug-lost-undeletion-purges-topic.md)
+- [Recoveries exposed aborted records, and unfenced a producer](bug-recovery-exposes-aborted-records.md)
+- [A participant of a recovery wrote a named retry twice](bug-recovery-participant-writes-retry-twice.md)
+- [A recovery took a read error for absence](bug-recovery-takes-read-error-for-absence.md)
+- [A node that reopened found its own port in use](bug-reopened-node-finds-its-port-in-use.md)
 
 ## Logins and rights
 
@@ -148,6 +166,18 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [Rotating one's own password locked the operator out](bug-own-password-rotation-locks-out.md)
 - [`user import` stopped after it had replaced its caller's password](bug-import-replaces-callers-password.md)
 - [A node that missed a large user import refused logins for a minute](bug-catalog-transfer-doubles-users.md)
+- [Access outlived a revocation during a wait](bug-access-outlives-wait.md)
+- [Gaps in the audit log and the quotas, and revealed names](bug-audit-quota-and-hidden-names.md)
+- [A cached token kept the producer owner of a revoked user](bug-cached-login-keeps-revoked-owner.md)
+- [The certificate cutoff fell, or revoked the only administrator](bug-certificate-cutoff-moves.md)
+- [A crash lost the audit events of committed changes](bug-crash-loses-audit-event.md)
+- [A delayed `revoke-all` deleted later users](bug-delayed-revoke-all.md)
+- [Denials left access, or added some](bug-denial-leaves-access.md)
+- [DESCRIBE gave empty lists, and a change of one's own password reported failure](bug-describe-right-lists-nothing.md)
+- [`user import` made a login of a later header in other words](bug-import-later-header.md)
+- [With `--server`, `produce` and `consume` needed the admin right](bug-produce-and-consume-need-admin.md)
+- [A revoked certificate could fence the nodes that had revoked it](bug-revoked-certificate-fences-nodes.md)
+- [Signing keys outlived their withdrawal, or were missing](bug-token-keys.md)
 
 ## Status, alerts and maintenance
 
@@ -203,6 +233,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [Added nodes received no replica from full disks](bug-added-nodes-get-no-replica-from-full-disks.md)
 - [One full disk stopped the rebalancing of idle groups in other racks](bug-full-disk-stops-rebalancing-in-other-racks.md)
 - [Added nodes relieved no full disk after another topic was created](bug-rebalancing-skips-less-loaded-full-disks.md)
+- [`helm upgrade` could stop a second node](bug-chart-update-stops-second-node.md)
 
 ## Producers and retries
 
@@ -262,6 +293,11 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [After a forgotten growth, a partition refused every keyed append](bug-forgotten-group-count-refuses-appends.md)
 - [Retries were written twice after a forgotten growth was repeated](bug-cached-bound-outlives-forgotten-growth.md)
 - [An append that waited during a recovery was written twice](bug-waiting-append-outlives-its-bound.md)
+- [A delayed EndTxn commits half of the next transaction after a new term](bug-delayed-end-after-new-term.md)
+- [Many open transactions stop all appends](bug-open-transactions-stop-appends.md)
+- [A producer cannot abort and continue after a timeout](bug-producer-stops-after-timeout.md)
+- [A transactional ID that was used under a lone slow clock expires at once](bug-slow-clock-expires-transactional-id.md)
+- [A transaction across a restore of its topic committed only its later records](bug-transaction-spans-replaced-topic.md)
 
 ## Kafka clients and consumer groups
 
@@ -331,6 +367,16 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [Records with acks=0 behind another revoked request were dropped uncounted](bug-acks-zero-input-behind-revoked-request.md)
 - [A retransmitted commit of a closed connection replaced a later one](bug-retransmitted-commit-replaces-later-one.md)
 - [An asynchronous commit is skipped if its consumer closes at once](bug-unanswered-commit-skipped-at-close.md)
+- [A committed read behind many aborted batches overflows the stack](bug-aborted-batches-overflow-stack.md)
+- [Committed readers stop at transactions](bug-committed-readers-stop.md)
+- [librdkafka reports a record as too large after ten aborted transactions](bug-empty-batch-fails-librdkafka.md)
+- [A fetch quota starved its consumers for good](bug-fetch-quota-starves-consumers.md)
+- [Full disks stopped consumer groups](bug-full-disks-stop-consumer-groups.md)
+- [kafka-python skipped records of a recreated topic](bug-kafka-python-keeps-position-in-rejoin.md)
+- [Four uses of Kafka's tools failed](bug-kafka-tools-fail.md)
+- [One join blocked other consumer groups for a minute](bug-mixed-subscriptions-block-coordinator.md)
+- [Partitions lost their consumer, or had two](bug-partitions-lose-their-consumer.md)
+- [aiokafka committed its old position for a recreated or undeleted topic](bug-removed-member-commits-without-generation.md)
 
 ## Compaction, retention and disks
 
@@ -387,6 +433,12 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A failed header repair turned a readable segment into a gap](bug-failed-header-repair-suspends-file.md)
 - [A node with a damaged WAL and a full disk exits at startup (open)](bug-damaged-wal-on-full-disk.md)
 - [Retried transfers of a hung producer file stalled the reads of other topics](bug-producer-transfer-rereads-hung-page.md)
+- [A read that a compaction passes misses a key that always existed](bug-compaction-overtakes-read.md)
+- [Idle connections took the descriptors that storage needs](bug-connections-take-storage-descriptors.md)
+- [An erasure deadline that was set after a compaction erased nothing](bug-erasure-deadline-after-compaction.md)
+- [Batches with many headers exceeded the memory limit](bug-many-headers-exceed-memory-limit.md)
+- [A disk fault that passed destroyed intact data](bug-passing-disk-fault-destroys-data.md)
+- [A shorter retention freed no space on full disks](bug-shorter-retention-frees-no-space.md)
 
 ## HTTP and the command line
 
@@ -417,6 +469,11 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [HTTP reads failed after a half-close](bug-half-closed-http-read-refused.md)
 - [`produce` blamed the address for a wrong password](bug-cli-blames-address-for-wrong-password.md)
 - [`produce` uploaded 8 MB of padding for a small input](bug-produce-uploads-padding.md)
+- [`consume --key` printed nothing in the copy of a grown topic](bug-consume-key-in-a-copy.md)
+- [`produce --format records` refused records that a topic can hold](bug-copy-refuses-stored-records.md)
+- [`get` misses an acknowledged commit, and appends behind an open transaction](bug-get-misses-acknowledged-records.md)
+- [`get` ignores partitions that the key's hash does not select](bug-get-misses-keys-in-other-partitions.md)
+- [The index of keys keeps records that the log has lost or removed](bug-key-index-keeps-removed-records.md)
 
 ## The catalog and topics
 
@@ -456,6 +513,10 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A delayed setting applied after a later change of a dependent one](bug-delayed-setting-overrides-dependent-one.md)
 - [Pipelined Kafka commands each waited for a close](bug-pipelined-commands-each-wait-for-a-close.md)
 - [A cancelled HTTP/2 command runs after a later one](bug-cancelled-http2-command-runs-late.md)
+- [A node gave definite answers from an old catalog](bug-definite-answers-from-an-old-catalog.md)
+- [A deleted topic was purged without need](bug-deleted-topic-purged-needlessly.md)
+- [Deleted topics kept their metric labels](bug-deleted-topics-keep-metric-labels.md)
+- [One wrong clock purged a deleted topic, or selected another](bug-wrong-clock-purges-deleted-topic.md)
 
 ## Test tools
 
@@ -501,3 +562,8 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [An idle node discarded a Produce request that it had not delayed](bug-client-pause-counts-as-server-delay.md)
 - [A leader's message without a sender crashed a follower](bug-leader-message-without-sender.md)
 - [A returning node crashed near the end of its catch-up](bug-early-flush-indexes-past-its-replicas.md)
+- [Many replaying consumers get nothing, and the disk reads for nobody](bug-abandoned-reads-starve-consumers.md)
+- [Followers kept a leader that had stepped down](bug-lost-resignation-blocks-elections.md)
+- [An overloaded leader ignored the one-minute rule](bug-overloaded-leader-ignores-the-minute.md)
+- [A recovered panic left the node running without its loop](bug-recovered-panic-stops-the-loop.md)
+- [Small entries kept whole network frames in memory](bug-small-entries-retain-frames.md)
