@@ -35,6 +35,7 @@ func (s *Service) getBackupRoutes() map[string]http.Handler {
 	return map[string]http.Handler{
 		"GET" + prefix + "/backup/catalog":                                           serveJSON(s.getBackupCatalog),
 		"POST" + prefix + "/backup/groups/{id}/snapshot":                             serveJSON(s.takeSnapshot),
+		"POST" + prefix + "/backup/snapshots":                                        serveJSON(s.takeSnapshotBatch),
 		"POST" + prefix + "/backup/groups/{id}/commits":                              serveJSON(s.listCommits),
 		"POST" + prefix + "/backup/groups/{id}/blocks":                               serveJSON(s.readSnapshotBlocks),
 		"GET" + prefix + "/backup/groups/{id}/producers/{file}/{position}":           serveJSON(s.readProducerFile),
@@ -165,14 +166,18 @@ func checkBackupClient(catalog *controller.Catalog, statedVersion string, id ids
 
 func (s *Service) takeSnapshot(request *http.Request, body *api.SnapshotRequest) (*node.Snapshot, error) {
 	id, err := parsePathNumber(request, "id")
-	if err == nil {
-		err = checkBackupClient(s.node.GetCatalog(), request.Header.Get(api.MaxClusterVersionHeader), ids.Group(id), body)
-	}
 	if err != nil {
 		return nil, err
 	}
+	return s.takeGroupSnapshot(request, ids.Group(id), body)
+}
+
+func (s *Service) takeGroupSnapshot(request *http.Request, id ids.Group, body *api.SnapshotRequest) (*node.Snapshot, error) {
+	if err := checkBackupClient(s.node.GetCatalog(), request.Header.Get(api.MaxClusterVersionHeader), id, body); err != nil {
+		return nil, err
+	}
 	snapshot, err := awaitResult(request.Context(), func(done func(*node.Snapshot, error)) {
-		s.node.GetSnapshots().TakeSnapshot(ids.Group(id), body.Earlier, done)
+		s.node.GetSnapshots().TakeSnapshot(id, body.Earlier, done)
 	})
 	if err != nil {
 		return nil, err
@@ -180,7 +185,7 @@ func (s *Service) takeSnapshot(request *http.Request, body *api.SnapshotRequest)
 	snapshot.Cluster = s.node.GetCluster()
 	if body.ListsTransactions {
 		snapshot.Transactions, err = awaitResult(request.Context(), func(done func([]transactions.Description, error)) {
-			s.node.GetTransactions().ListGroupTransactions(ids.Group(id), done)
+			s.node.GetTransactions().ListGroupTransactions(id, done)
 		})
 	}
 	return snapshot, err

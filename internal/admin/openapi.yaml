@@ -443,6 +443,15 @@ components:
           format: date-time
           type: string
       type: object
+    GroupSnapshotRequest:
+      properties:
+        earlier:
+          $ref: '#/components/schemas/replica.History'
+        id:
+          type: integer
+        lists_transactions:
+          type: boolean
+      type: object
     GroupVerification:
       properties:
         difference:
@@ -790,6 +799,22 @@ components:
         settings:
           items:
             $ref: '#/components/schemas/controller.ConfigValue'
+          type: array
+      type: object
+    SnapshotBatch:
+      properties:
+        snapshots:
+          items:
+            oneOf:
+              - $ref: '#/components/schemas/node.Snapshot'
+              - type: "null"
+          type: array
+      type: object
+    SnapshotBatchRequest:
+      properties:
+        groups:
+          items:
+            $ref: '#/components/schemas/GroupSnapshotRequest'
           type: array
       type: object
     SnapshotRequest:
@@ -2098,6 +2123,23 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: A group's committed state; only its leader answers
+  /v1/admin/backup/snapshots:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/SnapshotBatchRequest'
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/SnapshotBatch'
+          description: Success
+        default:
+          $ref: '#/components/responses/Error'
+      summary: The committed states of groups that this node leads; if they are large, only those of the first groups
   /v1/admin/cluster/config:
     get:
       responses:

@@ -67,6 +67,7 @@ var routeSummaries = map[string]string{
 
 	"GET /backup/catalog":                                           "Topics, settings, users with their SCRAM verifiers, and ACLs",
 	"POST /backup/groups/{id}/snapshot":                             "A group's committed state; only its leader answers",
+	"POST /backup/snapshots":                                        "The committed states of groups that this node leads; if they are large, only those of the first groups",
 	"POST /backup/groups/{id}/commits":                              "The groups in which a transaction coordinator has committed since a position; it can also hold new commits back",
 	"POST /backup/groups/{id}/blocks":                               "The first stored blocks of a range, from the node that took the snapshot",
 	"GET /backup/groups/{id}/producers/{file}/{position}":           "A part of one of a snapshot's producer files, from the node that took it",

@@ -75,6 +75,7 @@ func TestBackupRefusesATopicThatIsDenied(t *testing.T) {
 func TestEveryRouteThatCanChangeSomethingIsAudited(t *testing.T) {
 	unaudited := []string{
 		"/nodes/safe-to-stop", "/groups/{group}/verify", "/backup/groups/{id}/snapshot", "/backup/groups/{id}/blocks", "/backup/groups/{id}/commits",
+		"/backup/snapshots",
 		"/restore/{backup}/groups/{id}/replica/{offset}", "/restore/{backup}/groups/{id}/blocks", "/restore/{backup}/groups/{id}/producers/{file}/{position}",
 	}
 	visitRoutes(func(pattern, method, path string, _ http.Handler) {

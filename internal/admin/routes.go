@@ -164,8 +164,14 @@ func checkRight(request *http.Request) error {
 // checkBackupRight keeps an operator from reading, through a backup, a topic that an ACL denies.
 func checkBackupRight(request *http.Request) error {
 	id, err := strconv.ParseUint(request.PathValue("id"), 10, 63)
-	if principal := auth.GetPrincipal(request.Context()); err == nil && strings.HasPrefix(request.URL.Path, api.PathPrefix+"/backup/") &&
-		principal.IsGroupDenied(controller.Consume, ids.Group(id)) {
+	if err != nil || !strings.HasPrefix(request.URL.Path, api.PathPrefix+"/backup/") {
+		return nil
+	}
+	return checkGroupBackupRight(request, ids.Group(id))
+}
+
+func checkGroupBackupRight(request *http.Request, id ids.Group) error {
+	if principal := auth.GetPrincipal(request.Context()); principal.IsGroupDenied(controller.Consume, id) {
 		return newError(codeForbidden, "user %q is denied the consume right on the topic of group %d; make the backup with the admin certificate", principal.Name, id)
 	}
 	return nil
@@ -199,7 +205,7 @@ func checkQuery(request *http.Request) error {
 func decodeBody(writer http.ResponseWriter, request *http.Request, body any) error {
 	limit := int64(maxBodyBytes)
 	switch body.(type) {
-	case *api.PutUsersRequest, *controller.RestoreStep:
+	case *api.PutUsersRequest, *controller.RestoreStep, *api.SnapshotBatchRequest:
 		limit = maxUsersBodyBytes
 	case *api.Binary:
 		limit = maxBinaryBodyBytes

@@ -40,6 +40,25 @@ type SnapshotRequest struct {
 	ListsTransactions bool `json:"lists_transactions,omitempty"`
 }
 
+// MaxSnapshotBatchLength bounds SnapshotBatchRequest.Groups.
+const MaxSnapshotBatchLength = 2048
+
+// SnapshotBatchRequest asks one node for the snapshots of groups that it leads.
+type SnapshotBatchRequest struct {
+	Groups []GroupSnapshotRequest `json:"groups"`
+}
+
+// GroupSnapshotRequest is one element of a SnapshotBatchRequest.
+type GroupSnapshotRequest struct {
+	ID ids.Group `json:"id"`
+	SnapshotRequest
+}
+
+// SnapshotBatch has the snapshots of the first requested groups, in their order: at least one, and all unless they are large.
+type SnapshotBatch struct {
+	Snapshots []*node.Snapshot `json:"snapshots"`
+}
+
 // BlocksRequest asks the node that took a snapshot for its records.
 type BlocksRequest struct {
 	Term    int64         `json:"term"`
@@ -74,6 +93,18 @@ func (c *Client) GetBackupCatalog(ctx context.Context) (*BackupCatalog, error) {
 // TakeSnapshot requires that the client's node leads the group.
 func (c *Client) TakeSnapshot(ctx context.Context, group ids.Group, request SnapshotRequest) (*node.Snapshot, error) {
 	return call[node.Snapshot](ctx, c, http.MethodPost, fmt.Sprintf("/backup/groups/%d/snapshot", group), request)
+}
+
+// TakeSnapshotBatch requires that the client's node leads all the groups. Release 0.5.0 answers controller.CodeNotFound.
+func (c *Client) TakeSnapshotBatch(ctx context.Context, groups []GroupSnapshotRequest) ([]*node.Snapshot, error) {
+	batch, err := call[SnapshotBatch](ctx, c, http.MethodPost, "/backup/snapshots", SnapshotBatchRequest{Groups: groups})
+	if err != nil {
+		return nil, err
+	}
+	if count := len(batch.Snapshots); count == 0 || count > len(groups) || slices.Contains(batch.Snapshots, nil) {
+		return nil, fmt.Errorf("the response has %d snapshots, expected 1 to %d that are not null", count, len(groups))
+	}
+	return batch.Snapshots, nil
 }
 
 // ListCommits requires that the client's node leads the group, which is one of controller.TransactionsTopic.

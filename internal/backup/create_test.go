@@ -57,6 +57,8 @@ type fakeNode struct {
 	listCommits                 func(transactions.CommitQuery) any
 	beforeSnapshot              func(id string) error
 	transactions                []transactions.Description
+	snapshotRequestCount        int
+	maxBatchLength              int      // of a response; 0 means no limit, and -1 a node without batches
 	reads                       []string // "GROUP@OFFSET"
 }
 
@@ -88,13 +90,10 @@ func startFakeNode(t *testing.T) *fakeNode {
 			return f.listCommits(query)
 		},
 		"/backup/groups/{id}/snapshot": func(request *http.Request) any {
-			if f.beforeSnapshot != nil {
-				if err := f.beforeSnapshot(request.PathValue("id")); err != nil {
-					return err
-				}
-			}
-			return node.Snapshot{Transactions: f.transactions, Cluster: 1, Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked, CompactedThrough: f.compactedThrough, LostRanges: f.lostRanges, LostSettings: f.lostSettings}
+			f.snapshotRequestCount++
+			return f.takeSnapshot(request.PathValue("id"))
 		},
+		"/backup/snapshots": f.takeSnapshotBatch,
 	} {
 		mux.HandleFunc(api.PathPrefix+path, func(w http.ResponseWriter, request *http.Request) {
 			f.mutex.Lock()
@@ -119,6 +118,38 @@ func startFakeNode(t *testing.T) *fakeNode {
 		return isRefusal && refusal.Code == api.CodeUnavailable
 	}
 	return f
+}
+
+func (f *fakeNode) takeSnapshot(id string) any {
+	if f.beforeSnapshot != nil {
+		if err := f.beforeSnapshot(id); err != nil {
+			return err
+		}
+	}
+	return &node.Snapshot{Transactions: f.transactions, Cluster: 1, Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked, CompactedThrough: f.compactedThrough, LostRanges: f.lostRanges, LostSettings: f.lostSettings}
+}
+
+func (f *fakeNode) takeSnapshotBatch(request *http.Request) any {
+	f.snapshotRequestCount++
+	if f.maxBatchLength < 0 {
+		return &api.Error{Code: string(controller.CodeNotFound), Message: "no admin endpoint"}
+	}
+	var body api.SnapshotBatchRequest
+	if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
+		return err
+	}
+	var batch api.SnapshotBatch
+	for _, group := range body.Groups {
+		result := f.takeSnapshot(fmt.Sprint(group.ID))
+		snapshot, isSnapshot := result.(*node.Snapshot)
+		if !isSnapshot {
+			return result
+		}
+		if batch.Snapshots = append(batch.Snapshots, snapshot); len(batch.Snapshots) == f.maxBatchLength {
+			break
+		}
+	}
+	return batch
 }
 
 func (f *fakeNode) describeGroup(*http.Request) any {

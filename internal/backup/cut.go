@@ -28,8 +28,6 @@ const (
 	// maxPassCount bounds the passes of one backup. From fullCutPass on, the cut has the snapshots of all groups.
 	maxPassCount = 20
 	fullCutPass  = 3
-	// cutWorkerCount requests are in flight while commits are held.
-	cutWorkerCount = 32
 	// minHoldTimeout ends a hold whose command has died. It doubles whenever the snapshots have taken longer.
 	minHoldTimeout = 3 * time.Second
 	// cutRetryDelay lets the producers work between two holds.
@@ -243,27 +241,4 @@ func (c *creation) takeCut(
 	}
 	c.cut = cut{positions: released.positions, snapshots: snapshots}
 	return false, nil
-}
-
-func (c *creation) takeSnapshots(ctx context.Context, leaders map[ids.Group]*api.Client, phases [][]ids.Group) (map[ids.Group]leaderSnapshot, error) {
-	var mutex sync.Mutex
-	snapshots := map[ids.Group]leaderSnapshot{}
-	for _, groups := range phases {
-		if err := runWorkersWithLimit(ctx, cutWorkerCount, groups, func(ctx context.Context, id ids.Group) error {
-			if leaders[id] == nil {
-				return nil
-			}
-			snapshot, err := takeSnapshot(ctx, leaders[id], id, c.next.Groups[id].History)
-			if err != nil {
-				return fmt.Errorf("take a snapshot of group %s: %w", c.next.Groups[id].Name, err)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			snapshots[id] = leaderSnapshot{snapshot, leaders[id]}
-			return nil
-		}); err != nil {
-			return nil, err
-		}
-	}
-	return snapshots, nil
 }

@@ -138,3 +138,32 @@ func TestBackupWithoutACutIsNotRestorableWhole(t *testing.T) {
 	defer opened.Close()
 	require.ErrorContains(t, opened.CheckRestorable(), `"billing"`)
 }
+
+func TestHoldTakesOneSnapshotRequestPerLeader(t *testing.T) {
+	for name, test := range map[string]struct{ maxBatchLength, expectedRequestCount int }{
+		"whole batch":          {0, 1},
+		"partial responses":    {2, 3},
+		"node without batches": {-1, 1 + 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startFakeCoordinator(t)
+			c.maxBatchLength = test.maxBatchLength
+			c.catalog.Topics[1] = newTopic("a", 2, 4, 5, 6, 7)
+			c.otherGroups = append(c.otherGroups, api.Group{ID: 4}, api.Group{ID: 5}, api.Group{ID: 6}, api.Group{ID: 7})
+			c.commitDuringCopy(2)
+			listCommits, heldRequestCount := c.listCommits, 0
+			c.listCommits = func(query transactions.CommitQuery) any {
+				if query.HoldMillis > 0 {
+					c.snapshotRequestCount = 0
+				} else if query.EndsHold {
+					heldRequestCount = c.snapshotRequestCount
+				}
+				return listCommits(query)
+			}
+			require.NoError(t, c.createBackup())
+			require.Equal(t, 1, c.holdCount)
+			require.ElementsMatch(t, []string{"2", "4", "5", "6", "7"}, c.heldSnapshots)
+			require.Equal(t, test.expectedRequestCount, heldRequestCount)
+		})
+	}
+}

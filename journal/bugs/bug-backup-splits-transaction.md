@@ -33,7 +33,8 @@ Nothing of this is stored. The command accepts a cut only if each coordinator an
 | 120, with a node killed every 5 s | 9 | 0.01 to 0.14 s | 0.5 to 1.0 s |
 | 2,060 | 3 | 0.33 to 0.49 s | 5.1 to 6.7 s |
 
-The last backup of each of those four series was restored, and had no partial transaction. A hold ends by itself after 3 s, which doubles up to a minute while the snapshots need longer. No transaction times out meanwhile.
+The last backup of each of those four series was restored, and had no partial transaction. A hold ends by itself after 3 s, which doubles up to 15 s while the snapshots need longer. No transaction times out meanwhile.
+The table predates [the batched snapshots](bug-distant-backup-fails-commits.md).
 The command keeps the cut's snapshots in memory. If a coordinator runs 0.5.0 and a transaction ends, `create` writes the backup and exits with 1, as does `verify`.
 
 **Tests:** `TestBackupRestoresWholeTransactionsWithTheirConsumerOffsets` on real processes, and those of `backup/cut_test.go`.

@@ -15,8 +15,9 @@ import (
 // short time. Neither is stored: the backup relies only on two answers from the same term, and otherwise starts again.
 
 const (
-	// MaxCommitHold bounds CommitQuery.HoldMillis.
-	MaxCommitHold = time.Minute
+	// MaxCommitHold bounds CommitQuery.HoldMillis, and a hold that later queries extend. Together with requestTimeout, it
+	// stays below the 30 s for which KafkaJS waits for its only EndTxn.
+	MaxCommitHold = 15 * time.Second
 	// holdPollInterval is how often a query that holds commits checks for the markers of earlier ones.
 	holdPollInterval = 2 * time.Millisecond
 	// minPrunedGroupCount is the lowest size at which commitHistory forgets deleted groups.
@@ -50,7 +51,8 @@ type commitHistory struct {
 	markerCount uint64
 	// lastMarkers has the value of markerCount after each group's latest marker.
 	lastMarkers map[ids.Group]uint64
-	prunedCount int           // the size of lastMarkers after deleted groups were last removed
+	prunedCount int // the size of lastMarkers after deleted groups were last removed
+	holdStart   time.Duration
 	holdEnd     time.Duration // 0 unless commits are held
 }
 
@@ -67,6 +69,15 @@ func (p *partition) noteCommitMarker(id ids.Group) {
 }
 
 func (p *partition) isHoldingCommits() bool { return p.commits.holdEnd != 0 }
+
+// startHold starts or extends a hold.
+func (p *partition) startHold(duration time.Duration) {
+	now := p.service.Now()
+	if !p.isHoldingCommits() {
+		p.commits.holdStart = now
+	}
+	p.commits.holdEnd = min(now+duration, p.commits.holdStart+MaxCommitHold)
+}
 
 // endHold runs the requests that have waited.
 func (p *partition) endHold() {
@@ -99,7 +110,7 @@ func (s *Service) ListCommits(id ids.Group, query CommitQuery, done func(*Commit
 			return
 		}
 		if query.HoldMillis > 0 {
-			p.commits.holdEnd = s.Now() + time.Duration(min(query.HoldMillis, MaxCommitHold.Milliseconds()))*time.Millisecond
+			p.startHold(time.Duration(min(query.HoldMillis, MaxCommitHold.Milliseconds())) * time.Millisecond)
 		}
 		p.answerCommitQuery(query, done)
 	})

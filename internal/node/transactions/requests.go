@@ -245,7 +245,8 @@ func (p *partition) isConnectionOutdated(e *entry, end EndRequest) bool {
 // InitProducer.
 func (s *Service) EndTransaction(end EndRequest, done func(Producer, error)) {
 	next := NoProducer
-	s.postRequest(&request{
+	var r *request
+	r = &request{
 		id: end.ID, permit: end.Permit, done: func(err error) { done(next, err) },
 		attempt: func(p *partition, e *entry) (bool, error) {
 			if !end.BumpsEpoch && (end.Producer == e.producer || e.hasTimedOut(end.Producer)) {
@@ -258,7 +259,9 @@ func (s *Service) EndTransaction(end EndRequest, done func(Producer, error)) {
 				return false, nodeerr.ErrDiskFull
 			}
 			if end.IsCommit && end.Producer == e.producer && e.isOngoing() && p.isHoldingCommits() {
-				return false, ErrMarkersPending // The client retries it, also after a hold that outlasts the request.
+				// The hold does not count toward the timeout, because KafkaJS does not repeat a failed EndTxn.
+				r.deadline = p.commits.holdStart + MaxCommitHold + requestTimeout
+				return false, ErrMarkersPending
 			}
 			if end.IsCommit && end.Producer == e.producer && e.isOngoing() {
 				if err := p.abortIfTopicWasReplaced(e); err != nil {
@@ -269,5 +272,6 @@ func (s *Service) EndTransaction(end EndRequest, done func(Producer, error)) {
 			next = e.producer
 			return isChanged, e.explainFence(end.Producer, err)
 		},
-	})
+	}
+	s.postRequest(r)
 }
