@@ -97,7 +97,7 @@ func (c *Client) TakeSnapshot(ctx context.Context, group ids.Group, request Snap
 
 // TakeSnapshotBatch requires that the client's node leads all the groups. Release 0.5.0 answers controller.CodeNotFound.
 func (c *Client) TakeSnapshotBatch(ctx context.Context, groups []GroupSnapshotRequest) ([]*node.Snapshot, error) {
-	batch, err := call[SnapshotBatch](ctx, c, http.MethodPost, "/backup/snapshots", SnapshotBatchRequest{Groups: groups})
+	batch, err := postToOptionalRoute[SnapshotBatch](ctx, c, "/backup/snapshots", SnapshotBatchRequest{Groups: groups})
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +109,7 @@ func (c *Client) TakeSnapshotBatch(ctx context.Context, groups []GroupSnapshotRe
 
 // ListCommits requires that the client's node leads the group, which is one of controller.TransactionsTopic.
 func (c *Client) ListCommits(ctx context.Context, group ids.Group, query transactions.CommitQuery) (*transactions.Commits, error) {
-	return call[transactions.Commits](ctx, c, http.MethodPost, fmt.Sprintf("/backup/groups/%d/commits", group), query)
+	return postToOptionalRoute[transactions.Commits](ctx, c, fmt.Sprintf("/backup/groups/%d/commits", group), query)
 }
 
 // ReadSnapshotBlocks returns the first blocks of the requested offsets, with verified checksums.

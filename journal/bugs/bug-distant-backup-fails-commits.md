@@ -19,7 +19,10 @@
 | More single requests in flight | Each needs a connection and its handshakes, during the hold |
 | Wait longer only for clients that look like KafkaJS | The other clients lose nothing by waiting, and the detection is a heuristic |
 
+**Wrong guess:** that 0.5.0 answers an unknown route with `not_found`, as the tests' fake node did. It first refuses the body as `invalid`. A run beside a real node showed that
+`backup create` therefore failed outright if 0.5.0 led a transaction coordinator. After a refused body, the command now asks again without one (`api/optional_route.go`).
+
 **Cost:** In the same setup, the slowest commit takes 0.41 s, and under 0.1 s without the delay (one run each). A backup fails if its snapshots cannot be taken and transferred in 15 s.
 A commit that waits while its coordinator changes still gets `NOT_COORDINATOR`, like any other request in flight.
 
-**Tests:** `TestHoldTakesOneSnapshotRequestPerLeader`, `TestHeldCommitSucceedsWithoutARetry`, and those of `admin/snapshot_batch_test.go`.
+**Tests:** `TestHoldTakesOneSnapshotRequestPerLeader`, `TestHeldCommitSucceedsWithoutARetry`, `TestMissingRouteIsToldFromAnInvalidBody`, and those of `admin/snapshot_batch_test.go`.
