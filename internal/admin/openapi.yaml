@@ -1309,6 +1309,8 @@ components:
           oneOf:
             - $ref: '#/components/schemas/controller.TopicDeletion'
             - type: "null"
+        first_publication_group:
+          type: integer
         generations:
           additionalProperties:
             type: integer
@@ -1395,6 +1397,8 @@ components:
           type: integer
         generation:
           type: integer
+        has_successor:
+          type: boolean
         is_clock_unconfirmed:
           type: boolean
         purge_ms:

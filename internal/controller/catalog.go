@@ -102,6 +102,8 @@ type Topic struct {
 	RestoredOwners *RestoredOwners `json:"restored_owners,omitempty"`
 	// PublicationGroup is the group ID, which no group has, that the topic's last undeletion or restore has consumed.
 	PublicationGroup ids.Group `json:"publication_group,omitzero"`
+	// FirstPublicationGroup is set by an undeletion if no other topic has had the name since; see GetFirstPublicationGroup.
+	FirstPublicationGroup ids.Group `json:"first_publication_group,omitzero"`
 	// PreviousTerm is a term of an earlier topic of this name, which the groups of an undeleted or restored one must exceed.
 	PreviousTerm uint64 `json:"previous_term,omitzero"`
 	// Generations holds raft.GetGeneration of the groups that were recovered at version.Cluster4. It is only read.

@@ -36,6 +36,8 @@ type TopicDeletion struct {
 	Generation uint64 `json:"generation,omitzero"`
 	// IsClockUnconfirmed is that of the View by which PurgeMillis was set.
 	IsClockUnconfirmed bool `json:"is_clock_unconfirmed,omitzero"`
+	// HasSuccessor means that another topic has had the name since, and has been deleted too.
+	HasSuccessor bool `json:"has_successor,omitzero"`
 }
 
 // DeletedTopic selects among the hidden topics that had Name, for an undeletion or a purge.

@@ -24,7 +24,7 @@ func (m *model) reconcileAfter(deletedFor time.Duration) {
 
 // omitPublication clears the only fields that an undeletion may change.
 func omitPublication(topic Topic) *Topic {
-	topic.PublicationGroup, topic.PreviousTerm = 0, 0
+	topic.PublicationGroup, topic.FirstPublicationGroup, topic.PreviousTerm = 0, 0, 0
 	return &topic
 }
 

@@ -171,15 +171,15 @@ func planDeleteTopic(catalog *Catalog, view View, command DeleteTopic) ([]batch.
 		return nil, newError(CodeInvalidTopic, "topic %q is internal and cannot be deleted", name)
 	}
 	reserved := command.BuildDeletion(catalog, view)
-	reservation := newReservationRecord(catalog, reserved)
+	records := append([]batch.Record{newReservationRecord(catalog, reserved)}, markPredecessors(catalog, name)...)
 	if millis := catalog.getUndeleteMillis(&command); millis > 0 {
 		deletion := TopicDeletion{
 			DeletedMillis: catalog.getDeletionMillis(name, view), PurgeMillis: view.TimeMillis + millis, IsClockUnconfirmed: view.IsClockUnconfirmed,
 			Term: max(reserved.Term, catalog.GetReleasedTerm(name)), Generation: view.Generation,
 		}
-		return []batch.Record{reservation, newRecord(kindTopic, name, nil), newDeletedTopicRecord(topic, deletion)}, nil
+		return append(records, newRecord(kindTopic, name, nil), newDeletedTopicRecord(topic, deletion)), nil
 	}
-	return append([]batch.Record{reservation}, planTopicRemoval(catalog, topic)...), nil
+	return append(records, planTopicRemoval(catalog, topic)...), nil
 }
 
 // changeConfig sets Overrides and Config, and checks them against ReplicaCount, which it rounds up.

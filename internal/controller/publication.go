@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 
 	"pacelog/internal/batch"
@@ -17,6 +18,23 @@ const restoredTermKey = "restored.term"
 // GetPublicationGroup returns the catalog's next group ID at the time when the topic took its name.
 func (t *Topic) GetPublicationGroup() ids.Group { return max(t.Groups[0], t.PublicationGroup) }
 
+// GetFirstPublicationGroup returns the earliest publication group since which no other topic has had the topic's name.
+func (t *Topic) GetFirstPublicationGroup() ids.Group {
+	return cmp.Or(t.FirstPublicationGroup, t.GetPublicationGroup())
+}
+
+// markPredecessors returns the records that set HasSuccessor in the deleted topics of name, whose current topic is being deleted.
+func markPredecessors(catalog *Catalog, name string) (records []batch.Record) {
+	for _, topic := range catalog.findDeletedTopics(&DeletedTopic{Name: name}) {
+		if !topic.Deletion.HasSuccessor {
+			marked, deletion := *topic, *topic.Deletion
+			deletion.HasSuccessor, marked.Deletion = true, &deletion
+			records = append(records, newTopicRecord(&marked))
+		}
+	}
+	return records
+}
+
 // markPublication makes topic, the public copy of hidden, the successor of every earlier topic of its name. It returns the
 // records that must accompany the topic's own.
 func markPublication(catalog *Catalog, view View, hidden, topic *Topic) (records []batch.Record) {
@@ -24,10 +42,13 @@ func markPublication(catalog *Catalog, view View, hidden, topic *Topic) (records
 	if hidden.Deletion != nil {
 		exceededTerm = hidden.Deletion.Term
 	}
+	skipped := catalog.getSkippedRange(view.Generation)
+	topic.FirstPublicationGroup = 0
 	if term := catalog.GetReleasedTerm(topic.Name); term > exceededTerm { // another topic has had the name meanwhile
 		topic.PreviousTerm = term
+	} else if hidden.Deletion != nil && !hidden.Deletion.HasSuccessor && skipped.Start == skipped.End { // a recovery may forget one
+		topic.FirstPublicationGroup = hidden.GetFirstPublicationGroup()
 	}
-	skipped := catalog.getSkippedRange(view.Generation)
 	if topic.PublicationGroup = skipped.End; skipped.Start < skipped.End {
 		records = append(records, newSkippedRecord(skipped))
 	}

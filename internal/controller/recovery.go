@@ -58,6 +58,6 @@ func (t *Topic) omitGenerations() *Topic {
 		return nil
 	}
 	topic := *t
-	topic.Generations, topic.PublicationGroup, topic.PreviousTerm = nil, 0, 0
+	topic.Generations, topic.PublicationGroup, topic.FirstPublicationGroup, topic.PreviousTerm = nil, 0, 0, 0
 	return &topic
 }

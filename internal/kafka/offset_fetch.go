@@ -37,7 +37,8 @@ func (c *call) fetchOffsets(group kmsg.OffsetFetchRequestGroup, requiresStable b
 	if resolver.unknownCode == kerr.CoordinatorLoadInProgress.Code {
 		return nil, resolver.unknownCode
 	}
-	results, code := c.server.coordinator.FetchOffsets(c.ctx, group, requiresStable, resolver.wrapTopicCheck(c.getTopicCheck(auth.Describe, group.Group)))
+	checkTopic := resolver.wrapTopicCheck(c.getTopicCheck(auth.Describe, group.Group))
+	results, code := c.server.coordinator.FetchOffsets(c.ctx, group, c.getGroupClient(), requiresStable, checkTopic)
 	if c.version >= minTopicIDOffsetVersion && group.Topics == nil { // an open transaction may have offsets of a deleted topic
 		results = slices.DeleteFunc(results, func(topic kmsg.OffsetFetchResponseGroupTopic) bool { return topic.TopicID == [topicIDBytes]byte{} })
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/kafka/coordinator"
 )
 
 func TestWildcardFallbackOnAnOutdatedCatalogDoesNotHideACommit(t *testing.T) {
@@ -33,7 +34,7 @@ func TestWildcardFallbackOnAnOutdatedCatalogDoesNotHideACommit(t *testing.T) {
 		return 0
 	}
 	topics := []kmsg.OffsetFetchRequestGroupTopic{{Topic: testTopic, Partitions: []int32{0}}}
-	results, code := h.server.coordinator.FetchOffsets(t.Context(), kmsg.OffsetFetchRequestGroup{Group: testGroup, Topics: topics}, false, updateCatalog)
+	results, code := h.server.coordinator.FetchOffsets(t.Context(), kmsg.OffsetFetchRequestGroup{Group: testGroup, Topics: topics}, coordinator.Client{}, false, updateCatalog)
 	requireCode(t, nil, code)
 	require.EqualValues(t, 9, results[0].Partitions[0].Offset)
 }

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/kafka/coordinator"
 )
 
 func TestRightChangeDuringOffsetFetchDoesNotHideACommit(t *testing.T) {
@@ -19,7 +21,7 @@ func TestRightChangeDuringOffsetFetchDoesNotHideACommit(t *testing.T) {
 				checkCount++
 				return codes[min(checkCount, len(codes))-1]
 			}
-			results, code := h.server.coordinator.FetchOffsets(t.Context(), kmsg.OffsetFetchRequestGroup{Group: testGroup, Topics: topics}, false, checkTopic)
+			results, code := h.server.coordinator.FetchOffsets(t.Context(), kmsg.OffsetFetchRequestGroup{Group: testGroup, Topics: topics}, coordinator.Client{}, false, checkTopic)
 			requireCode(t, nil, code)
 			require.Equal(t, denial.Code, results[0].Partitions[0].ErrorCode, name)
 			require.EqualValues(t, -1, results[0].Partitions[0].Offset, name)

@@ -21,7 +21,7 @@ An undeleted topic holds elections only if another topic has had its name since.
 
 **Wrong guess.** The outdated term first lived in the election state, which every election resets, so a group stopped after one step.
 
-**Cost.** An undeletion removes the members that still hold the topic's partitions, as a creation does, because one that got them during the deletion has found no committed offset. They continue at the committed offsets.
+**Cost.** An undeletion removes the members that got the topic's partitions during the deletion, because they have found no committed offset. At first it removed all that held them, which [skipped records](bug-undeletion-makes-members-skip-records.md).
 
 **Left.** A topic translates at most 10,000 users, and none in a cluster below version 6. A consumer with `assign()` that asks for its offset while the topic is deleted gets none, and resets after an undeletion.
 Its requests equal those of one that waits for a new topic of that name, to which the old offset would do the same harm, and a retriable error would stop its other topics until the purge.

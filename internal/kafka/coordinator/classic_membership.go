@@ -60,6 +60,7 @@ type member struct {
 	checkedPartitions   partitionSetVersion // see checkAddedPartitions
 	checkedGroupEnd     ids.Group           // the catalog's NextGroup when it last held no partition of a deleted topic's successor
 	refusedCommitCount  int                 // see deferRemovalToHeartbeat
+	mayLackOffsets      bool                // it may have asked for its offsets in a topic while that was deleted
 	unreleasedTopics    []string            // see noteUnreleasedTopics
 
 	// These are set while a request waits. Each has room for its one answer.

@@ -16,7 +16,7 @@ import (
 // topics select all those that pass checkTopic. With an error code, the result is nil. With requiresStable, an offset that
 // an open transaction may replace gets UNSTABLE_OFFSET_COMMIT.
 func (c *Coordinator) FetchOffsets(
-	ctx context.Context, request kmsg.OffsetFetchRequestGroup, requiresStable bool, checkTopic TopicCheck,
+	ctx context.Context, request kmsg.OffsetFetchRequestGroup, client Client, requiresStable bool, checkTopic TopicCheck,
 ) ([]kmsg.OffsetFetchResponseGroupTopic, int16) {
 	groupID, topics := request.Group, request.Topics
 	p, code := c.lockPartition(ctx, groupID)
@@ -37,6 +37,10 @@ func (c *Coordinator) FetchOffsets(
 	}
 	p.mutex.Unlock()
 	var catalog *controller.Catalog
+	selectedTopics := map[string]bool{}
+	for key := range offsets {
+		selectedTopics[key.topic] = true
+	}
 	if code == 0 {
 		catalog, code = p.dropStaleOffsets(ctx, offsets)
 	}
@@ -48,6 +52,10 @@ func (c *Coordinator) FetchOffsets(
 	}
 	if code != 0 {
 		return nil, code
+	}
+	maps.DeleteFunc(selectedTopics, func(name string, _ bool) bool { return catalog.Topics[name] != nil })
+	if topics != nil && len(selectedTopics) > 0 {
+		p.noteWithheldOffsets(groupID, client, catalog, selectedTopics)
 	}
 	if topics == nil {
 		for key := range unstableCounts {

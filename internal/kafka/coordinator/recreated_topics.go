@@ -1,18 +1,21 @@
 package coordinator
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 )
 
 // A consumer identifies a partition by its topic's name. If it still holds a partition of a deleted topic when that name
 // is used again, it would read the successor from its old position, and commit that position. An undeleted topic counts
-// as a successor too, because the consumer may have found no committed offset while it was deleted.
+// as a successor only if another topic has had its name meanwhile, or for a consumer that may have found no committed
+// offset while it was deleted. Other consumers have valid positions, which they would lose with their membership.
 
 // removeMemberOfDeletedTopic ends the membership of such a consumer, which then discards its positions and joins again.
 // It precedes each heartbeat and commit, but no JoinGroup or SyncGroup: kafka-python keeps its positions if those fail. g may be nil.
@@ -52,6 +55,51 @@ func (g *group) checkHeldTopics(m *member) bool {
 	return true
 }
 
+// isDeletedSinceCheck reports whether the name has had no topic at some time since m.checkedGroupEnd last advanced.
+func (m *member) isDeletedSinceCheck(catalog *controller.Catalog, name string) bool {
+	topic := catalog.Topics[name]
+	return topic == nil || topic.GetPublicationGroup() >= m.checkedGroupEnd
+}
+
+func (g *group) holdsDeletedTopic(m *member) bool {
+	catalog := g.partition.node.GetCatalog()
+	return slices.ContainsFunc(g.listHeldTopics(m), func(held kmsg.ConsumerMemberAssignmentTopic) bool {
+		return m.isDeletedSinceCheck(catalog, held.Topic)
+	})
+}
+
+// replaceAssignment gives m an assignment, for whose new partitions it will ask for the committed offsets.
+func (g *group) replaceAssignment(m *member, encoded []byte) {
+	isChecked := g.checkHeldTopics(m)
+	g.noteUnreleasedTopics(m)
+	m.assignment = bytes.Clone(encoded)
+	m.mayLackOffsets = m.mayLackOffsets && (!isChecked || g.holdsDeletedTopic(m))
+	var assignment kmsg.ConsumerMemberAssignment
+	if catalog := g.partition.node.GetCatalog(); isChecked && g.protocolType == consumerProtocolType && assignment.ReadFrom(encoded) == nil {
+		for _, assigned := range assignment.Topics {
+			m.mayLackOffsets = m.mayLackOffsets || m.isDeletedSinceCheck(catalog, assigned.Topic)
+		}
+	}
+}
+
+// noteWithheldOffsets marks the members that may be client, whose OffsetFetch gets no offset for the topics in names, because
+// catalog lacks them. The request has no member ID.
+func (p *offsetsPartition) noteWithheldOffsets(groupID string, client Client, catalog *controller.Catalog, names map[string]bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	g := p.groups[groupID]
+	if g == nil {
+		return
+	}
+	isWithheld := func(held kmsg.ConsumerMemberAssignmentTopic) bool { return names[held.Topic] }
+	for _, m := range g.members {
+		if m.client.ID == client.ID && m.client.Host == client.Host && slices.ContainsFunc(g.listHeldTopics(m), isWithheld) {
+			// A heartbeat may already have checked an undeletion that follows catalog.
+			m.mayLackOffsets, m.checkedGroupEnd = true, min(m.checkedGroupEnd, catalog.NextGroup)
+		}
+	}
+}
+
 // noteUnreleasedTopics precedes each new assignment. kafka-python may never apply that, and keep its positions. It sends
 // heartbeats only once it has applied one, so its deleted topics count as held until then.
 func (g *group) noteUnreleasedTopics(m *member) {
@@ -60,7 +108,7 @@ func (g *group) noteUnreleasedTopics(m *member) {
 	}
 	catalog, names := g.partition.node.GetCatalog(), map[string]bool{}
 	for _, held := range g.listHeldTopics(m) {
-		if topic := catalog.Topics[held.Topic]; topic == nil || topic.GetPublicationGroup() >= m.checkedGroupEnd {
+		if m.isDeletedSinceCheck(catalog, held.Topic) {
 			names[held.Topic] = true
 		}
 	}
@@ -76,7 +124,11 @@ func (g *group) findFirstSuccessor(m *member, minGroup ids.Group, sinceMillis in
 		if topic == nil || catalog.GetNameReleaseTime(held.Topic) <= sinceMillis {
 			continue
 		}
-		if publication := topic.GetPublicationGroup(); publication >= minGroup && (first == 0 || publication < first) {
+		publication := topic.GetFirstPublicationGroup()
+		if m.mayLackOffsets {
+			publication = topic.GetPublicationGroup()
+		}
+		if publication >= minGroup && (first == 0 || publication < first) {
 			first = publication
 		}
 	}

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"bytes"
 	"context"
 	"time"
 
@@ -146,9 +145,7 @@ func (g *group) storeAssignment(assignments []kmsg.SyncGroupRequestGroupAssignme
 		return
 	}
 	for _, m := range g.members {
-		g.checkHeldTopics(m)
-		g.noteUnreleasedTopics(m)
-		m.assignment = bytes.Clone(assignmentByMember[m.id])
+		g.replaceAssignment(m, assignmentByMember[m.id])
 		g.putMember(m)
 	}
 	g.isStoringAssignment = true
