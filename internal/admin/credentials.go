@@ -62,16 +62,20 @@ func (s *Service) revokeAll(request *http.Request, _ *api.Empty) (*api.Empty, er
 	var expected *controller.Version
 	for {
 		var next atomic.Pointer[controller.Version]
+		var isComplete atomic.Bool
 		previousCount := s.node.GetCatalog().CountCredentials()
 		_, err := s.execute(request.Context(), controller.Command{
-			RevokeAll: &struct{}{}, Version: expected, HandleVersion: func(ended controller.Version) { next.Store(&ended) },
+			RevokeAll: &struct{}{}, Version: expected, HandleVersion: func(ended controller.Version, isLastStep bool) {
+				isComplete.Store(isLastStep)
+				next.Store(&ended)
+			},
 		})
 		if err != nil && expected != nil && next.Load() == nil {
 			return nil, newError(api.CodeOutcomeUnknown, "some or all users are revoked, but a further step failed with %s; "+
 				"check pacelog user list, and repeat the command", toAPIError(err).Code)
 		}
 		catalog := s.node.GetCatalog()
-		if expected = next.Load(); expected == nil || !catalog.HasCredentials(caller) || err != nil && catalog.CountCredentials() >= previousCount {
+		if expected = next.Load(); expected == nil || isComplete.Load() || !catalog.HasCredentials(caller) || err != nil && catalog.CountCredentials() >= previousCount {
 			return &api.Empty{}, err
 		}
 	}

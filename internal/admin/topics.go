@@ -197,7 +197,7 @@ func (s *Service) compactTopic(request *http.Request, body *api.CompactRequest) 
 		if getExpectedVersion(request.Context()) == nil {
 			return nil, newError(controller.CodeVersionRequired, "retain_bytes %d is below %s, so the compaction needs a version", retainBytes, controller.CompactionRetainBytesSetting)
 		}
-		command.HandleVersion = func(next controller.Version) { compaction.Version = &next }
+		command.HandleVersion = func(next controller.Version, _ bool) { compaction.Version = &next }
 	}
 	if _, err := s.execute(request.Context(), command); err != nil {
 		return nil, err

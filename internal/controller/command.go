@@ -53,7 +53,8 @@ type Command struct {
 	// Connection, if set, refuses the command if it may have been sent before another connection's revocation.
 	Connection *ConnectionVersion `json:"-"`
 	// HandleVersion, if set, gets the entities' next version before the result of a command that had a current one.
-	HandleVersion func(Version) `json:"-"`
+	// isLastStep concerns RevokeAll.
+	HandleVersion func(next Version, isLastStep bool) `json:"-"`
 	// IsAbandoned, if set, reports without blocking that the client has gone. No attempt starts after that.
 	IsAbandoned func() bool `json:"-"`
 

@@ -83,6 +83,8 @@ type connection struct {
 	sessionMemory memory.Reservation
 	fetchSession  fetchSession
 	fetchTurn     fetchTurn
+	// transactionalProduceTime is transactions.EndRequest.ProduceTime.
+	transactionalProduceTime time.Duration
 	// uploadMemory is the reservation that is receiving a request of uploadBytes, or nil.
 	uploadMemory *memory.Reservation
 	uploadBytes  int

@@ -204,7 +204,7 @@ func (n *fakeNode) Execute(command controller.Command, _ time.Duration, done fun
 			}
 			command.Connection.RecordCommand(&command, start, n.GetCommandVersion().Offset)
 			if command.HandleVersion != nil {
-				command.HandleVersion(n.GetCommandVersion())
+				command.HandleVersion(n.GetCommandVersion(), true)
 			}
 		})
 	}

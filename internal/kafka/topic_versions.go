@@ -58,7 +58,7 @@ func (v *topicVersions) markOutdated() error {
 func (c *call) execute(command controller.Command) error {
 	name, conditional := command.GetTopicName(), command
 	conditional.Version = c.versions.getVersion(name)
-	conditional.HandleVersion = func(next controller.Version) { c.versions.recordOwnChange(name, next) }
+	conditional.HandleVersion = func(next controller.Version, _ bool) { c.versions.recordOwnChange(name, next) }
 	err := c.awaitCommand(conditional)
 	if hasCommandError(err, controller.CodeVersionMismatch) {
 		command.KeepsRecords = true

@@ -86,6 +86,7 @@ func (c *connection) checkTransactionalProduce(p *produce) error {
 	if err := transactions.CheckID(p.transactionalID); err != nil {
 		return refuse(kerr.InvalidRequest, err.Error())
 	}
+	c.transactionalProduceTime = c.server.config.Loop.Now()
 	return c.checkTransactionalID(auth.Produce, p.transactionalID)
 }
 
@@ -233,7 +234,7 @@ func (c *call) handleEndTxn(request *kmsg.EndTxnRequest) error {
 	end := transactions.EndRequest{
 		ID: request.TransactionalID, Producer: transactions.Producer{ID: request.ProducerID, Epoch: request.ProducerEpoch},
 		IsCommit: request.Commit, BumpsEpoch: c.version >= minBumpingEndTxnVersion, ConnectionTime: c.versions.openTime, Permit: c.permit,
-		MayBeUnrepeatable: c.hasTrait(mayNotRepeatEndTxn),
+		MayBeUnrepeatable: c.hasTrait(mayNotRepeatEndTxn), ProduceTime: c.transactionalProduceTime,
 	}
 	next, err := transactions.NoProducer, c.checkTransactionalID(auth.Produce, end.ID)
 	if err == nil {

@@ -13,11 +13,12 @@ That is needless in two cases, which are exempt: the connection has carried a re
 **Rejected.** Storing the connection's time: it is by one process's monotonic clock, and means nothing to the next coordinator. It would also not record a repetition that went to another node.
 
 **A regression,** found by a model testing that fix: KafkaJS sends each EndTxn once, so its commit failed after any change of its coordinator. It declares no software name.
-A connection without a name is now closed only if it was open during an earlier term of this process, as in the symptom.
+A connection without a name is now closed only if it was open during an earlier term of this process, as in the symptom, and has carried no transactional batch since.
+The first version lacked that last condition, and failed KafkaJS at every second failover to a node.
 
 | Left for clients without a name | Why |
 |---|---|
-| A KafkaJS commit fails if, within one transaction, its coordinator returns to a node that the client has been connected to since that node's previous term. The transaction times out | The node sees the same requests as in the symptom |
+| A KafkaJS commit fails if its coordinator moves, within a transaction, to a node to which the client has stayed connected since that node's previous term without producing there. The transaction times out | The node sees the same requests as in the symptom |
 | A client that repeats EndTxn is unprotected if it sent the first one to a node that was not yet its coordinator, and that request is delayed until the node is | The node sees the same requests as from KafkaJS |
 
 **Cost.** At most one reconnection for a producer whose transaction spans a change of its coordinator.

@@ -15,6 +15,8 @@ While reading the steps, we found that they deleted ACLs in the order of their u
 **Regression.** Another such model showed that 120 grants per second to unrelated users kept the first fix outdated for a whole minute, which is when a leaked password is in use.
 After it has refused a `revoke-all` of an admin certificate, the metadata leader now pauses all other changes of users until the repetition, for at most 3 s. Deleting only what existed at the version would have spared a user who keeps changing its own password.
 
+The command also judged by a later catalog whether a step was the last, so a concurrent import made it report a failure. The leader now says so in its reply: `TestRevokeAllReportsItsLastStep`.
+
 **Cost.** That pause, also after a delayed request that nobody repeats. A client whose two requests take longer than about 2 s can still be starved.
 
 **Tests.** `TestEveryCommandHasAVersionThatCoversAllThatItChanges`, which also fails for a new member of `Command` without a sample or a reason; `TestCommandOnAllUsersOrdersEveryUserEvenAnUnknownOne`, `TestDelayedRequestUndoesNoLaterChangeOfUsers`, `TestRefusedRevokeAllPausesOtherChangesOfUsers`, `TestNoStepOfRevokeAllLeavesAGrantWithoutItsDenial`.

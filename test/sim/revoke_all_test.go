@@ -38,3 +38,16 @@ func TestRefusedRevokeAllPausesOtherChangesOfUsers(t *testing.T) {
 		}
 	})
 }
+
+// The catalog may have new users by the time of the answer, so only the leader can tell.
+func TestRevokeAllReportsItsLastStep(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 3, 3, func(s *scenario) {
+		isComplete := false
+		require.NoError(t, s.executeOn(s.followers[0], controller.Command{
+			RevokeAll: &struct{}{}, Caller: &controller.Caller{CertificateStart: time.Unix(1e9, 0)},
+			HandleVersion: func(_ controller.Version, isLastStep bool) { isComplete = isLastStep },
+		}))
+		require.True(t, isComplete)
+	})
+}

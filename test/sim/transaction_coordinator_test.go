@@ -50,22 +50,26 @@ func TestEndTxnThatIsDelayedIntoALaterTermLeavesTheNextTransaction(t *testing.T)
 // KafkaJS sends its EndTxn once, on the connection over which it has produced to the new coordinator's node.
 func TestUnrepeatableEndTxnCommitsAtANewCoordinator(t *testing.T) {
 	t.Parallel()
-	for _, returnsToFirst := range []bool{false, true} {
+	for _, c := range []struct{ returnsToFirst, producesThere bool }{{false, false}, {true, true}, {true, false}} {
 		runScenario(t, 3, 3, func(s *scenario) {
 			id := s.createCoordinators(time.Hour, s.isRemoteCoordinator)
 			client := s.initClient(id, false)
 			s.runTransaction(client, true, "a")
 			s.writeTransaction(client, "b").isCommitRequested = true
 			_, first := s.findCoordinator(id)
-			if s.moveCoordinator(id, s.leader); returnsToFirst {
+			var produceTime time.Duration
+			if s.moveCoordinator(id, s.leader); c.producesThere {
+				produceTime = first.process.loop.Now()
+			}
+			if c.returnsToFirst {
 				s.moveCoordinator(id, first)
 			}
 			_, coordinator := s.findCoordinator(id)
-			end := transactions.EndRequest{ID: id.name, Producer: client.producer, IsCommit: true, ConnectionTime: 1, MayBeUnrepeatable: true}
+			end := transactions.EndRequest{ID: id.name, Producer: client.producer, IsCommit: true, ConnectionTime: 1, MayBeUnrepeatable: true, ProduceTime: produceTime}
 			err := s.awaitError(func(done func(error)) {
 				coordinator.process.node.GetTransactions().EndTransaction(end, func(_ transactions.Producer, err error) { done(err) })
 			})
-			if !returnsToFirst {
+			if !c.returnsToFirst || c.producesThere {
 				require.NoError(t, err)
 				return
 			}

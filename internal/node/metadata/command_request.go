@@ -95,7 +95,7 @@ func (r *commandRequest) handleReply(reply commandReply) {
 			if r.command.HandleVersion != nil {
 				next := r.attemptVersion
 				next.Offset = reply.Offset
-				r.command.HandleVersion(next)
+				r.command.HandleVersion(next, reply.IsLastStep)
 			}
 		}
 		s.completeCommand(reply, r.deadline, r.done)

@@ -44,6 +44,8 @@ type commandReply struct {
 	Unconfirmed unconfirmedError `json:"unconfirmed,omitempty"`
 	// Offset is where the catalog reflects the command.
 	Offset int64 `json:"offset"`
+	// IsLastStep means that a RevokeAll has left nothing for a further one. Release 0.5.0 omits it.
+	IsLastStep bool `json:"is_last_step,omitempty"`
 	// Term is the leader's.
 	Term uint64 `json:"term,omitempty"`
 	// TicketNumber answers a ticketRequest.
@@ -149,6 +151,7 @@ func (s *Service) runCommand(payload []byte, reachability map[ids.Node]bool, rep
 	}, func(result commandReply) {
 		if isRevokeAll {
 			s.updateUserPause(isUnfinished)
+			result.IsLastStep = !isUnfinished
 		} else if result.Refusal != nil && result.Refusal.Code == codeUsersPaused {
 			result = commandReply{IsUnavailable: true}
 		}

@@ -222,9 +222,11 @@ type EndRequest struct {
 	// from a connection that may have been given up in an earlier term.
 	ConnectionTime time.Duration
 	// MayBeUnrepeatable means that the client may fail for good if its connection is closed. That connection then counts as
-	// given up only if it was open during an earlier term of this process, the usual reason to send it the request.
+	// given up only if the request may date from an earlier term of this process, the usual reason to send it the request.
 	MayBeUnrepeatable bool
-	Permit            appends.Permit // may be nil
+	// ProduceTime is when the connection last carried a transactional batch, or 0. A client awaits those before its EndTxn.
+	ProduceTime time.Duration
+	Permit      appends.Permit // may be nil
 }
 
 // isConnectionOutdated reports whether end may have been repeated on a newer connection, and could now affect a later transaction.
@@ -233,11 +235,11 @@ func (p *partition) isConnectionOutdated(e *entry, end EndRequest) bool {
 		return true
 	}
 	// The requests of earlier terms are unknown. A connection that has carried one in this term was not given up before it.
-	trustedTime := p.electionTime
+	mayBeFromEarlierTerm := end.ConnectionTime < p.electionTime
 	if end.MayBeUnrepeatable {
-		trustedTime = p.previousTermEndTime
+		mayBeFromEarlierTerm = max(end.ConnectionTime, end.ProduceTime) < p.previousTermEndTime
 	}
-	mayPredateRepetition := end.ConnectionTime < trustedTime && end.ConnectionTime != e.connectionTime
+	mayPredateRepetition := mayBeFromEarlierTerm && end.ConnectionTime != e.connectionTime
 	return mayPredateRepetition && (e.isOngoing() && e.hasEndedInEpoch() || e.hasTimedOut(end.Producer))
 }
 
