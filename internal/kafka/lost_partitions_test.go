@@ -191,3 +191,68 @@ func TestJoinThatRunsAfterItsRetryFencesNoMember(t *testing.T) {
 	first.owned = nil
 	requireCode(t, nil, first.exchangeHeartbeat())
 }
+
+func TestRestartedCoordinatorRepeatsAnAssignmentThatOmitsATopicOnce(t *testing.T) {
+	for name, assignedTopics := range map[string][]string{"omitted": nil, "complete": {testTopic}} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t)
+			c := h.newConsumer()
+			c.startFirstJoin()
+			requireCode(t, nil, c.finishJoin().ErrorCode)
+			c.assignTopics(assignedTopics...)
+			h.node.clockError.Store(-int64(time.Minute))
+			c.client = startHarness(t, func(_ *fakeNode, config *Config) { config.Node = h.node }).connect()
+			c.requireOffset(-1) // waits for the load
+			if assignedTopics == nil {
+				requireCode(t, kerr.RebalanceInProgress, c.sendHeartbeat())
+				requireCode(t, nil, c.join().ErrorCode)
+				c.assignTopics() // by the assignor's own choice
+			}
+			requireCode(t, nil, c.sendHeartbeat())
+		})
+	}
+}
+
+// discardHeartbeatResponse sends a heartbeat without optional fields, and returns the assignment that the member misses.
+func (c *protocolConsumer) discardHeartbeatResponse() *kmsg.ConsumerGroupHeartbeatResponseAssignment {
+	response := exchange[*kmsg.ConsumerGroupHeartbeatResponse](c.client, &kmsg.ConsumerGroupHeartbeatRequest{
+		Version: 1, Group: testGroup, MemberID: c.memberID, MemberEpoch: c.generation, RebalanceTimeoutMillis: -1,
+	})
+	requireCode(c.t, nil, response.ErrorCode)
+	return response.Assignment
+}
+
+func TestLostAssignmentIsRepeatedUntilTheMemberReportsIt(t *testing.T) {
+	h := startHarness(t)
+	first, second := h.newProtocolConsumer("first"), h.newProtocolConsumer("second")
+	first.waitForPartitions(3)
+	requireCode(t, nil, first.exchangeHeartbeat())
+	for second.generation <= first.generation { // until the target assignment has it
+		requireCode(t, nil, second.exchangeHeartbeat())
+	}
+	require.NotNil(t, first.discardHeartbeatResponse())
+	first.exchangeChanges()
+	require.Len(t, first.listPartitions(), 2, "the revocation")
+	require.NotNil(t, second.discardHeartbeatResponse())
+	second.exchangeChanges()
+	require.Len(t, second.listPartitions(), 1, "the grant")
+	require.Nil(t, second.discardHeartbeatResponse())
+}
+
+func TestPartitionOfATimedOutGrantReachesItsNextOwner(t *testing.T) {
+	h := startHarness(t)
+	first := h.shareTestTopic()
+	for lost := *first; len(lost.listPartitions()) != 3; {
+		lost.consumer = new(*first.consumer)
+		requireCode(t, nil, lost.exchangeHeartbeat())
+	}
+	third := h.newProtocolConsumer("third")
+	for third.generation <= first.generation+1 { // until the target assignment has it
+		requireCode(t, nil, third.exchangeHeartbeat())
+	}
+	first.client = h.connect() // librdkafka's only reaction to the timeout
+	first.exchangeChanges()
+	requireCode(t, nil, third.exchangeHeartbeat())
+	require.Len(t, third.listPartitions(), 1)
+	require.NotContains(t, first.listPartitions(), third.listPartitions()[0])
+}

@@ -10,7 +10,7 @@ The member skipped 10 records in such a partition of each topic, and committed p
 **Fix.** An undeleted topic keeps `first_publication_group`, since which no other topic has had its name. A member that was checked after that stays, unless it may have found no committed offset:
 
 - It got an assignment with the topic while that was deleted. A tagged field of the group's record keeps this for the next coordinator.
-- An OffsetFetch with its client ID and host named the deleted topic, and a committed offset was withheld.
+- An OffsetFetch with its client ID and host named the deleted topic, and a committed offset was withheld [that it still awaited](bug-offset-query-removes-running-member.md).
 
 **Wrong guess.** The released term was to show whether another topic has had the name. It does so only if that topic's term became known, and an existing test failed. A deletion now sets `has_successor` in the earlier deleted topics of its name.
 The term still counts, for a deletion by release 0.5.0.

@@ -28,6 +28,8 @@ type classicMembership struct {
 	isStoringAssignment      bool
 	livenessCheckStart       time.Time // see checkForCrashedMembers
 	checkedOutage            *outage   // see mayBeAffectedBy
+	// awaitedOffsets has the ID of the member that needs each offset; see noteAwaitedOffsets.
+	awaitedOffsets map[topicPartition]string
 
 	// storedState is the committed record of its state if that has static members, and otherwise nil.
 	storedState *kmsg.GroupMetadataValue

@@ -132,6 +132,7 @@ func (c *consumerMembership) handleHeartbeat(
 	if request.MemberID == m.id && client.ConnectionTime < m.connectionTime {
 		return RefuseConsumerHeartbeat(kerr.NotCoordinator.Code, "the member has used a newer connection")
 	}
+	isNewConnection := client.ConnectionTime != m.connectionTime
 	m.connectionTime = client.ConnectionTime
 	if request.MemberEpoch < joinEpoch {
 		c.handleLeave(m, request.MemberEpoch)
@@ -146,8 +147,9 @@ func (c *consumerMembership) handleHeartbeat(
 	}
 	m.renewSession(time.Now())
 	c.updateTargets()
-	hasAllFields := request.RebalanceTimeoutMillis >= 0 && owned != nil // a client sends them after an error or a timeout
-	if hasAllFields && request.MemberEpoch != joinEpoch && m.shouldRepeatGrant(owned) {
+	// A client sends all fields after an error. After a timeout, librdkafka only reconnects.
+	mayBeRetry := request.RebalanceTimeoutMillis >= 0 && owned != nil || isNewConnection
+	if mayBeRetry && request.MemberEpoch != joinEpoch && m.shouldRepeatGrant(owned) {
 		m.repeatedGrantCount++
 	} else {
 		m.repeatedGrantCount = 0
@@ -165,8 +167,12 @@ func (c *consumerMembership) handleHeartbeat(
 	if c.Epoch > c.AssignmentEpoch || !c.isReconciled(m) {
 		response.HeartbeatIntervalMillis = int32(reconcilingHeartbeatInterval.Milliseconds())
 	}
-	if hasAllFields || !m.isAssignmentSent || m.Epoch != request.MemberEpoch {
-		m.isAssignmentSent, response.Assignment = true, &kmsg.ConsumerGroupHeartbeatResponseAssignment{}
+	if owned != nil {
+		m.isAssignmentReported = owned.isEqual(m.Assigned)
+	}
+	// Any response may be lost, so each repeats the assignment until the member has reported it.
+	if mayBeRetry || !m.isAssignmentReported || m.Epoch != request.MemberEpoch {
+		response.Assignment = &kmsg.ConsumerGroupHeartbeatResponseAssignment{}
 		for _, id := range m.Assigned.listTopics() {
 			response.Assignment.Topics = append(response.Assignment.Topics,
 				kmsg.ConsumerGroupHeartbeatResponseAssignmentTopic{TopicID: id, Partitions: m.Assigned[id]})

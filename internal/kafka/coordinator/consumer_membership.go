@@ -52,12 +52,12 @@ type consumerMember struct {
 	storedMember
 	sessionDeadline time.Time
 	// revocationDeadline, unless zero, is when the member must have released Revoking, or a classic member have joined.
-	revocationDeadline time.Time
-	isAssignmentSent   bool
-	repeatedGrantCount int                              // see shouldRepeatGrant
-	connectionTime     time.Duration                    // Client.ConnectionTime of its latest heartbeat
-	resolvedCatalog    weak.Pointer[controller.Catalog] // the one from which RegexTopics was computed
-	chargedBytes       int
+	revocationDeadline   time.Time
+	isAssignmentReported bool                             // its latest report of owned partitions equals Assigned, which has not changed since
+	repeatedGrantCount   int                              // see shouldRepeatGrant
+	connectionTime       time.Duration                    // Client.ConnectionTime of its latest heartbeat
+	resolvedCatalog      weak.Pointer[controller.Catalog] // the one from which RegexTopics was computed
+	chargedBytes         int
 }
 
 func (m *consumerMember) isClassic() bool { return len(m.ClassicProtocols) > 0 }

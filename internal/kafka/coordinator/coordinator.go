@@ -102,7 +102,7 @@ func New(n Node, logger *slog.Logger) *Coordinator {
 		node: n, logger: logger, creation: make(chan struct{}, 1),
 		partitions: map[ids.Group]*offsetsPartition{}, closedWrites: map[ids.Group]termWrites{},
 	}
-	c.outage.Store(&outage{})
+	c.outage.Store(&outage{observationStartTime: n.GetLatestClusterTime()})
 	return c
 }
 

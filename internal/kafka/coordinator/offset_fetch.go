@@ -37,10 +37,6 @@ func (c *Coordinator) FetchOffsets(
 	}
 	p.mutex.Unlock()
 	var catalog *controller.Catalog
-	selectedTopics := map[string]bool{}
-	for key := range offsets {
-		selectedTopics[key.topic] = true
-	}
 	if code == 0 {
 		catalog, code = p.dropStaleOffsets(ctx, offsets)
 	}
@@ -52,10 +48,6 @@ func (c *Coordinator) FetchOffsets(
 	}
 	if code != 0 {
 		return nil, code
-	}
-	maps.DeleteFunc(selectedTopics, func(name string, _ bool) bool { return catalog.Topics[name] != nil })
-	if topics != nil && len(selectedTopics) > 0 {
-		p.noteWithheldOffsets(groupID, client, catalog, selectedTopics)
 	}
 	if topics == nil {
 		for key := range unstableCounts {
@@ -103,6 +95,9 @@ func (c *Coordinator) FetchOffsets(
 				Partition: partition, Offset: offset.offset, LeaderEpoch: offset.leaderEpoch, Metadata: &offset.metadata, ErrorCode: code,
 			})
 		}
+	}
+	if request.Topics != nil { // A member names its partitions.
+		p.noteFetchedOffsets(groupID, client, catalog, results)
 	}
 	return results, 0
 }

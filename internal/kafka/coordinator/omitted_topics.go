@@ -20,6 +20,8 @@ type outage struct {
 	// changeTime is when the catalog was last unconfirmable, or a node became silent or answered again.
 	startTime, changeTime time.Time
 	silentNodeCount       int
+	// observationStartTime is when this node started. Earlier outages are unknown.
+	observationStartTime time.Time
 }
 
 // observeOutage runs at each tick.
@@ -34,7 +36,7 @@ func (c *Coordinator) observeOutage() {
 	if isConfirmable && silentNodeCount == previous.silentNodeCount {
 		return
 	}
-	current := &outage{startTime: now, changeTime: now, silentNodeCount: silentNodeCount}
+	current := &outage{startTime: now, changeTime: now, silentNodeCount: silentNodeCount, observationStartTime: previous.observationStartTime}
 	// A consumer group may not have sent a heartbeat since the previous outage.
 	if previous.silentNodeCount > 0 || now.Sub(previous.changeTime) < time.Minute {
 		current.startTime = previous.startTime
@@ -42,11 +44,13 @@ func (c *Coordinator) observeOutage() {
 	c.outage.Store(current)
 }
 
-// mayBeAffectedBy reports whether the assignment dates from o, which has settled since, and has not been checked for it.
+// mayBeAffectedBy reports whether o has settled, and the assignment has not been checked since, although it dates from o or
+// from before this node observed outages.
 func (g *group) mayBeAffectedBy(o *outage) bool {
 	settleTime := o.changeTime.Add(outageMargin)
-	return g.state == stateStable && g.checkedOutage != o && g.stateTime.After(o.startTime.Add(-outageMargin)) &&
-		g.stateTime.Before(settleTime) && g.partition.node.GetLatestClusterTime().After(settleTime)
+	isFromOutage := g.stateTime.After(o.startTime.Add(-outageMargin)) && g.stateTime.Before(settleTime)
+	return g.state == stateStable && g.checkedOutage != o && (isFromOutage || g.stateTime.Before(o.observationStartTime)) &&
+		g.partition.node.GetLatestClusterTime().After(settleTime)
 }
 
 // hasOmittedTopic reports whether no member has any partition of a subscribed topic. It is false if a subscription or an

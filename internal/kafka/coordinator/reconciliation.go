@@ -109,8 +109,9 @@ func (c *consumerMembership) releaseRevoking(m *consumerMember) {
 // maxRepeatedGrantCount ends the repetitions for a client that reports in every heartbeat, but cannot take the partitions.
 const maxRepeatedGrantCount = 8
 
-// shouldRepeatGrant reports whether m, which reports owned after an error, may have missed the grant of all the partitions
-// that it must now give up. Their revocation would then not change its assignment, so it would never report their release.
+// shouldRepeatGrant reports whether m, which reports owned (or nil) after an error, may have missed the grant of all the
+// partitions that it must now give up. Their revocation would then not change its assignment, so it would never report
+// their release.
 func (m *consumerMember) shouldRepeatGrant(owned assignment) bool {
 	revoked := m.Assigned.getDifference(m.Target)
 	return len(m.Revoking) == 0 && len(revoked) > 0 && !revoked.hasOverlap(owned) && m.repeatedGrantCount < maxRepeatedGrantCount
@@ -128,7 +129,7 @@ func (c *consumerMembership) reconcileMember(m *consumerMember, knownEpoch int32
 	}
 	m.revocationDeadline = time.Time{} // a classic member has joined, or been replaced
 	if revoked := m.Assigned.getDifference(m.Target); len(revoked) > 0 {
-		m.Assigned, m.Revoking, m.isAssignmentSent = m.Assigned.getDifference(revoked), revoked, false
+		m.Assigned, m.Revoking, m.isAssignmentReported = m.Assigned.getDifference(revoked), revoked, false
 		m.startRevocationTimer(time.Now())
 		if c.markDirty(m.id); !isJoining || revoked.hasOverlap(owned) {
 			return
@@ -137,7 +138,7 @@ func (c *consumerMembership) reconcileMember(m *consumerMember, knownEpoch int32
 	}
 	if granted := c.listGrantable(m); len(granted) > 0 {
 		c.setOwner(granted, m)
-		m.Assigned, m.isAssignmentSent = m.Assigned.getUnion(granted), false
+		m.Assigned, m.isAssignmentReported = m.Assigned.getUnion(granted), false
 		c.markDirty(m.id)
 	}
 	if m.Epoch != c.AssignmentEpoch {

@@ -82,24 +82,6 @@ func (g *group) replaceAssignment(m *member, encoded []byte) {
 	}
 }
 
-// noteWithheldOffsets marks the members that may be client, whose OffsetFetch gets no offset for the topics in names, because
-// catalog lacks them. The request has no member ID.
-func (p *offsetsPartition) noteWithheldOffsets(groupID string, client Client, catalog *controller.Catalog, names map[string]bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	g := p.groups[groupID]
-	if g == nil {
-		return
-	}
-	isWithheld := func(held kmsg.ConsumerMemberAssignmentTopic) bool { return names[held.Topic] }
-	for _, m := range g.members {
-		if m.client.ID == client.ID && m.client.Host == client.Host && slices.ContainsFunc(g.listHeldTopics(m), isWithheld) {
-			// A heartbeat may already have checked an undeletion that follows catalog.
-			m.mayLackOffsets, m.checkedGroupEnd = true, min(m.checkedGroupEnd, catalog.NextGroup)
-		}
-	}
-}
-
 // noteUnreleasedTopics precedes each new assignment. kafka-python may never apply that, and keep its positions. It sends
 // heartbeats only once it has applied one, so its deleted topics count as held until then.
 func (g *group) noteUnreleasedTopics(m *member) {
