@@ -32,6 +32,16 @@ type batchPosition struct {
 	isInLog bool
 }
 
+// filteredBatch is a batch of the log from which compaction has removed records.
+type filteredBatch struct {
+	position    batchPosition
+	offsetCount int64
+	digests     recordDigests
+}
+
+// recordDigests is keyed by the record's offset delta.
+type recordDigests map[int64][sha256.Size]byte
+
 // resends tells which displaced batches their producers have written again.
 type resends struct {
 	// lastPositions has the last write of each displaced batch, which may be in the log.
@@ -40,10 +50,12 @@ type resends struct {
 	// lastSequences has the last displaced batch of each producer whose resends may still follow in the log.
 	lastSequences map[int64]batchSequence
 	minTerm       int32
+	// filteredBatches has only the sequences of displaced batches.
+	filteredBatches map[batchSequence][]filteredBatch
 }
 
 func newResends() *resends {
-	return &resends{map[sentBatch]batchPosition{}, map[batchSequence]bool{}, map[int64]batchSequence{}, math.MaxInt32}
+	return &resends{map[sentBatch]batchPosition{}, map[batchSequence]bool{}, map[int64]batchSequence{}, math.MaxInt32, map[batchSequence][]filteredBatch{}}
 }
 
 func isIdempotent(data batch.Batch) bool { return data.GetProducerID() >= 0 && !data.IsTransactional() }
@@ -56,17 +68,49 @@ func getBatchPosition(data batch.Batch) batchPosition {
 	return batchPosition{term: data.GetLeaderEpoch(), offset: data.GetBaseOffset()}
 }
 
-// identifyBatch leaves out the timestamps that the server has assigned.
-func identifyBatch(data batch.Batch) (sentBatch, bool) {
-	hash := sha256.New()
-	err := data.VisitRecords(func(record *batch.Record) bool {
+// visitSentRecords leaves out the base offset and the timestamps that the server has assigned.
+func visitSentRecords(data batch.Batch, visit func(batch.Record) bool) error {
+	return data.VisitRecords(func(record *batch.Record) bool {
 		content := *record
 		if content.Offset -= data.GetBaseOffset(); data.HasLogAppendTime() {
 			content.Timestamp = 0
 		}
-		return json.NewEncoder(hash).Encode(content) == nil
+		return visit(content)
 	})
+}
+
+func identifyBatch(data batch.Batch) (sentBatch, bool) {
+	hash := sha256.New()
+	err := visitSentRecords(data, func(record batch.Record) bool { return json.NewEncoder(hash).Encode(record) == nil })
 	return sentBatch{getBatchSequence(data), [sha256.Size]byte(hash.Sum(nil))}, err == nil
+}
+
+// hashRecords returns nil for an invalid batch.
+func hashRecords(data batch.Batch) recordDigests {
+	digests := recordDigests{}
+	if visitSentRecords(data, func(record batch.Record) bool {
+		encoded, err := json.Marshal(record)
+		digests[record.Offset] = sha256.Sum256(encoded)
+		return err == nil
+	}) != nil {
+		return nil
+	}
+	return digests
+}
+
+// isResendOf requires equal records at all offset deltas that both batches have, and at least one of those.
+func (f *filteredBatch) isResendOf(data batch.Batch) (isResend bool) {
+	if f.offsetCount != data.GetOffsetCount() {
+		return false
+	}
+	for offsetDelta, digest := range hashRecords(data) {
+		if logDigest, isFound := f.digests[offsetDelta]; isFound {
+			if isResend = logDigest == digest; !isResend {
+				return false
+			}
+		}
+	}
+	return isResend
 }
 
 // addDisplacedBatch takes the batches in the order of their terms and offsets.
@@ -84,8 +128,12 @@ func (r *resends) addDisplacedBatch(data batch.Batch) {
 func (r *resends) addLogBatch(data batch.Batch) bool {
 	sequence := getBatchSequence(data)
 	if r.sequences[sequence] {
+		position := batchPosition{data.GetLeaderEpoch(), data.GetBaseOffset(), true}
 		if sent, isValid := identifyBatch(data); isValid {
-			r.lastPositions[sent] = batchPosition{data.GetLeaderEpoch(), data.GetBaseOffset(), true}
+			r.lastPositions[sent] = position
+		}
+		if int64(data.GetRecordCount()) < data.GetOffsetCount() {
+			r.filteredBatches[sequence] = append(r.filteredBatches[sequence], filteredBatch{position, data.GetOffsetCount(), hashRecords(data)})
 		}
 	}
 	if last, isAwaited := r.lastSequences[sequence.producerID]; isAwaited &&
@@ -99,6 +147,11 @@ func (r *resends) addLogBatch(data batch.Batch) bool {
 func (r *resends) findResend(data batch.Batch) (last batchPosition, isFound bool) {
 	if r == nil || !isIdempotent(data) {
 		return last, false
+	}
+	for _, filtered := range r.filteredBatches[getBatchSequence(data)] {
+		if filtered.isResendOf(data) {
+			return filtered.position, true
+		}
 	}
 	sent, _ := identifyBatch(data)
 	last, isFound = r.lastPositions[sent]
