@@ -176,6 +176,9 @@ func (s *Service) takeGroupSnapshot(request *http.Request, id ids.Group, body *a
 	if err := checkBackupClient(s.node.GetCatalog(), request.Header.Get(api.MaxClusterVersionHeader), id, body); err != nil {
 		return nil, err
 	}
+	if body.HoldsDeletions != nil {
+		s.node.GetSnapshots().SetDeletionHold(id, *body.HoldsDeletions)
+	}
 	snapshot, err := awaitResult(request.Context(), func(done func(*node.Snapshot, error)) {
 		s.node.GetSnapshots().TakeSnapshot(id, body.Earlier, done)
 	})

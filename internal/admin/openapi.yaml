@@ -447,6 +447,10 @@ components:
       properties:
         earlier:
           $ref: '#/components/schemas/replica.History'
+        holds_deletions:
+          oneOf:
+            - type: boolean
+            - type: "null"
         id:
           type: integer
         lists_transactions:
@@ -821,6 +825,10 @@ components:
       properties:
         earlier:
           $ref: '#/components/schemas/replica.History'
+        holds_deletions:
+          oneOf:
+            - type: boolean
+            - type: "null"
         lists_transactions:
           type: boolean
       type: object
@@ -1817,6 +1825,10 @@ components:
         lost_settings:
           oneOf:
             - $ref: '#/components/schemas/node.ExportedSettings'
+            - type: "null"
+        min_deletion_age_ms:
+          oneOf:
+            - type: integer
             - type: "null"
         offsets:
           $ref: '#/components/schemas/segment.Range'

@@ -38,6 +38,8 @@ type SnapshotRequest struct {
 	Earlier replica.History `json:"earlier"` // of the snapshot whose records the caller has
 	// ListsTransactions asks the leader of a group of controller.TransactionsTopic for Snapshot.Transactions.
 	ListsTransactions bool `json:"lists_transactions,omitempty"`
+	// HoldsDeletions, unless nil, starts or ends a hold of the group's DeleteRecords requests, which expires after 15 s.
+	HoldsDeletions *bool `json:"holds_deletions,omitempty"`
 }
 
 // MaxSnapshotBatchLength bounds SnapshotBatchRequest.Groups.

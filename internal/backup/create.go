@@ -42,6 +42,10 @@ type creation struct {
 	// coordinatorGroups are those of controller.TransactionsTopic in the latest catalog.
 	coordinatorGroups []ids.Group
 	cut               cut
+	// offsetsTime precedes the snapshots of controller.OffsetsTopic in this pass.
+	offsetsTime time.Time
+	// earlierLogStarts were observed before offsetsTime.
+	earlierLogStarts map[ids.Group]int64
 	// lastPass has the copies of the previous pass, whose files need no check.
 	lastPass map[ids.Group]*groupCopy
 }

@@ -50,6 +50,7 @@ type fakeNode struct {
 	lostSettings                *node.ExportedSettings
 	isForked                    bool
 	compactedThrough            int64
+	minDeletionAgeMillis        *int64
 	blockRawBytes               int // unless 0, blocks hold a record of about this size
 	options                     CreateOptions
 	group                       api.GroupDetail
@@ -126,7 +127,7 @@ func (f *fakeNode) takeSnapshot(id string) any {
 			return err
 		}
 	}
-	return &node.Snapshot{Transactions: f.transactions, Cluster: 1, Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked, CompactedThrough: f.compactedThrough, LostRanges: f.lostRanges, LostSettings: f.lostSettings}
+	return &node.Snapshot{Transactions: f.transactions, Cluster: 1, Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked, CompactedThrough: f.compactedThrough, LostRanges: f.lostRanges, LostSettings: f.lostSettings, MinDeletionAgeMillis: f.minDeletionAgeMillis}
 }
 
 func (f *fakeNode) takeSnapshotBatch(request *http.Request) any {

@@ -35,8 +35,8 @@ const (
 )
 
 var (
-	errNoCut = errors.New("leader changes, compaction or retention keep invalidating the snapshots in which all transactions are whole; " +
-		"repeat the command, which keeps what it has copied")
+	errNoCut = errors.New("leader changes, compaction, retention or DeleteRecords keep invalidating the snapshots in which transactions are whole " +
+		"and consumers skip no record; repeat the command, which keeps what it has copied")
 	// errCutUnsupported means that a coordinator runs release 0.5.0.
 	errCutUnsupported = errors.New("a transaction coordinator cannot hold commits")
 )
@@ -50,7 +50,8 @@ type cut struct {
 
 type leaderSnapshot struct {
 	*node.Snapshot
-	leader *api.Client
+	leader      *api.Client
+	receiveTime time.Time // not before the snapshot was taken
 }
 
 // commitList combines the answers of all coordinators.
@@ -61,14 +62,16 @@ type commitList struct {
 	isPartial bool
 }
 
-// copyToCut is copyCluster, repeated until all transactions are whole. After errCutUnsupported, the result is still valid.
+// copyToCut is copyCluster, repeated until all transactions are whole and no copy has a late deletion.
+// After errCutUnsupported, the result is still valid.
 func (c *creation) copyToCut(ctx context.Context, catalog *api.BackupCatalog) (*api.BackupCatalog, error) {
-	start, startErr := c.listCommitsWithRetries(ctx)
-	if startErr != nil && !errors.Is(startErr, errCutUnsupported) {
-		return nil, startErr
+	start, cutErr := c.listCommitsWithRetries(ctx)
+	if cutErr != nil && !errors.Is(cutErr, errCutUnsupported) {
+		return nil, cutErr
 	}
-	c.cut.positions = start.positions
-	transactionalTopics := map[[16]byte]bool{}
+	c.cut.positions, c.offsetsTime = start.positions, time.Now()
+	cutTopics, heldGroups := map[[16]byte]bool{}, map[ids.Group]bool{}
+	defer c.releaseDeletions(ctx, heldGroups)
 	for pass := 1; ; pass++ {
 		var err error
 		if len(c.coordinatorGroups) > 0 { // An earlier catalog may lack a topic with a commit from before the cut.
@@ -81,26 +84,41 @@ func (c *creation) copyToCut(ctx context.Context, catalog *api.BackupCatalog) (*
 			return nil, err
 		}
 		commits, err := c.listCommitsWithRetries(ctx)
-		if err = cmp.Or(err, startErr); err != nil || c.matchesCut(catalog, commits) {
-			return catalog, err
+		if err != nil && !errors.Is(err, errCutUnsupported) {
+			return nil, err
+		}
+		cutErr = cmp.Or(cutErr, err)
+		lateGroups := c.listGroupsWithLateDeletions(catalog)
+		// A failed cut may have left consumer offsets that are newer than other copies.
+		if len(lateGroups) == 0 && (cutErr == nil && c.matchesCut(catalog, commits) || cutErr != nil && len(c.cut.snapshots) == 0) {
+			return catalog, cutErr
 		}
 		if pass == maxPassCount {
 			return nil, errNoCut
 		}
+		for _, id := range lateGroups {
+			heldGroups[id] = true
+		}
+		c.holdDeletions(ctx, heldGroups)
 		var offsetGroups, otherGroups []ids.Group
 		for _, topic := range catalog.Topics {
 			// A producer that has committed in one partition may soon use the others.
-			if pass >= fullCutPass || slices.ContainsFunc(topic.Groups, func(id ids.Group) bool { return commits.groups[id] }) {
-				transactionalTopics[topic.ID] = true
+			if pass >= fullCutPass || slices.ContainsFunc(topic.Groups, func(id ids.Group) bool { return commits.groups[id] || heldGroups[id] }) {
+				cutTopics[topic.ID] = true
 			}
 			if topic.Name == controller.OffsetsTopic {
 				offsetGroups = topic.Groups
-			} else if transactionalTopics[topic.ID] {
+			} else if cutTopics[topic.ID] {
 				otherGroups = append(otherGroups, topic.Groups...)
 			}
 		}
-		if err := c.takeCutWithRetries(ctx, offsetGroups, otherGroups); err != nil {
-			return catalog, err
+		if cutErr == nil {
+			cutErr = c.takeCutWithRetries(ctx, offsetGroups, otherGroups)
+		}
+		if errors.Is(cutErr, errCutUnsupported) {
+			c.cut, c.offsetsTime = cut{}, time.Now()
+		} else if cutErr != nil {
+			return nil, cutErr
 		}
 	}
 }
@@ -222,6 +240,7 @@ func (c *creation) takeCut(
 	held, err := c.listCommits(holdContext, c.cut.positions, transactions.CommitQuery{HoldMillis: holdTimeout.Milliseconds()}, callLeader)
 	var snapshots map[ids.Group]leaderSnapshot
 	if err == nil {
+		c.offsetsTime = time.Now()
 		snapshots, err = c.takeSnapshots(holdContext, leaders, phases)
 		needsMoreTime = err != nil && holdContext.Err() != nil
 	}

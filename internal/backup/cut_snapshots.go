@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"pacelog/internal/api"
 	"pacelog/internal/ids"
@@ -24,13 +25,15 @@ type snapshotBatch struct {
 func (c *creation) takeSnapshots(ctx context.Context, leaders map[ids.Group]*api.Client, phases [][]ids.Group) (map[ids.Group]leaderSnapshot, error) {
 	snapshots := map[ids.Group]leaderSnapshot{}
 	for _, groups := range phases {
-		batches := c.buildSnapshotBatches(leaders, groups)
+		batches := buildSnapshotBatches(leaders, groups, func(id ids.Group) api.SnapshotRequest {
+			return api.SnapshotRequest{Earlier: c.next.Groups[id].History}
+		})
 		if err := runWorkersWithLimit(ctx, cutWorkerCount, batches, c.takeSnapshotBatch); err != nil {
 			return nil, err
 		}
 		for _, batch := range batches {
 			for index, group := range batch.groups {
-				snapshots[group.ID] = leaderSnapshot{batch.snapshots[index], batch.leader}
+				snapshots[group.ID] = leaderSnapshot{batch.snapshots[index], batch.leader, time.Now()}
 			}
 		}
 	}
@@ -38,12 +41,11 @@ func (c *creation) takeSnapshots(ctx context.Context, leaders map[ids.Group]*api
 }
 
 // buildSnapshotBatches omits the groups that leaders lacks.
-func (c *creation) buildSnapshotBatches(leaders map[ids.Group]*api.Client, groups []ids.Group) (batches []*snapshotBatch) {
+func buildSnapshotBatches(leaders map[ids.Group]*api.Client, groups []ids.Group, buildRequest func(ids.Group) api.SnapshotRequest) (batches []*snapshotBatch) {
 	requests := map[*api.Client][]api.GroupSnapshotRequest{}
 	for _, id := range groups {
 		if leader := leaders[id]; leader != nil {
-			request := api.GroupSnapshotRequest{ID: id, SnapshotRequest: api.SnapshotRequest{Earlier: c.next.Groups[id].History}}
-			requests[leader] = append(requests[leader], request)
+			requests[leader] = append(requests[leader], api.GroupSnapshotRequest{ID: id, SnapshotRequest: buildRequest(id)})
 		}
 	}
 	for leader, leaderRequests := range requests {
@@ -54,17 +56,26 @@ func (c *creation) buildSnapshotBatches(leaders map[ids.Group]*api.Client, group
 	return batches
 }
 
-func (c *creation) takeSnapshotBatch(ctx context.Context, batch *snapshotBatch) error {
-	for len(batch.snapshots) < len(batch.groups) {
-		remaining := batch.groups[len(batch.snapshots):]
-		snapshots, err := batch.leader.TakeSnapshotBatch(ctx, remaining)
-		if isNotFound(err) {
-			return c.takeSnapshotsSeparately(ctx, batch)
-		}
+// takeSnapshots repeats the request for the groups that a response lacks.
+func (b *snapshotBatch) takeSnapshots(ctx context.Context) error {
+	for len(b.snapshots) < len(b.groups) {
+		snapshots, err := b.leader.TakeSnapshotBatch(ctx, b.groups[len(b.snapshots):])
 		if err != nil {
-			return fmt.Errorf("take the snapshots of %d groups from the leader of %s: %w", len(remaining), c.next.Groups[remaining[0].ID].Name, err)
+			return err
 		}
-		batch.snapshots = append(batch.snapshots, snapshots...)
+		b.snapshots = append(b.snapshots, snapshots...)
+	}
+	return nil
+}
+
+func (c *creation) takeSnapshotBatch(ctx context.Context, batch *snapshotBatch) error {
+	err := batch.takeSnapshots(ctx)
+	if isNotFound(err) {
+		return c.takeSnapshotsSeparately(ctx, batch)
+	}
+	if err != nil {
+		remaining := batch.groups[len(batch.snapshots):]
+		return fmt.Errorf("take the snapshots of %d groups from the leader of %s: %w", len(remaining), c.next.Groups[remaining[0].ID].Name, err)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
@@ -60,7 +61,7 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 	}
 	if taken, isAtCut := g.cut.snapshots[g.id]; isAtCut {
 		// After an error, the copy goes on from a new snapshot, which keeps the next pass short.
-		if g.copy.isAtCut = g.copySnapshot(ctx, taken.leader, taken.Snapshot) == nil; g.copy.isAtCut {
+		if g.copy.isAtCut = g.copySnapshot(ctx, taken) == nil; g.copy.isAtCut {
 			return nil
 		}
 	}
@@ -142,10 +143,11 @@ func (g *groupCopier) copyNewSnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return g.copySnapshot(ctx, leader, snapshot)
+	return g.copySnapshot(ctx, leaderSnapshot{snapshot, leader, time.Now()})
 }
 
-func (g *groupCopier) copySnapshot(ctx context.Context, leader *api.Client, snapshot *node.Snapshot) (err error) {
+func (g *groupCopier) copySnapshot(ctx context.Context, taken leaderSnapshot) (err error) {
+	leader, snapshot := taken.leader, taken.Snapshot
 	if snapshot.Cluster != 0 && snapshot.Cluster != g.next.Cluster {
 		return fmt.Errorf("its leader's advertised HTTP address leads to cluster %016x, not to cluster %016x; run the command where that address is valid",
 			uint64(snapshot.Cluster), uint64(g.next.Cluster))
@@ -165,6 +167,7 @@ func (g *groupCopier) copySnapshot(ctx context.Context, leader *api.Client, snap
 		}
 	}
 	g.copy.adoptSnapshot(snapshot)
+	g.copy.hasLateDeletion = g.mayHaveLateDeletion(g.id, taken)
 	// The producer files come first: a merge replaces them with a file that may be newer than the snapshot.
 	if err := g.copyProducers(ctx, leader, snapshot); err != nil {
 		return err

@@ -56,6 +56,8 @@ type groupCopy struct {
 
 	lostSettings *node.ExportedSettings // of the snapshot; they are saved in the catalog
 	isAtCut      bool                   // the snapshot is one of cut.snapshots
+	// hasLateDeletion means that Offsets may lack records which DeleteRecords removed after the consumer offsets were taken.
+	hasLateDeletion bool
 }
 
 type producerFile struct {

@@ -40,12 +40,6 @@ func (c *creation) copyWithTransactions(ctx context.Context, catalog *api.Backup
 	if catalog, err = c.copyToCut(ctx, catalog); !errors.Is(err, errCutUnsupported) {
 		return catalog, err
 	}
-	if len(c.cut.snapshots) > 0 { // The failed cut may have left consumer offsets that are newer than other copies.
-		c.cut, c.lastPass, c.next.Groups = cut{}, c.next.Groups, map[ids.Group]*groupCopy{}
-		if catalog, err = c.copyCluster(ctx, catalog); err != nil {
-			return nil, err
-		}
-	}
 	after, err := c.listTransactions(ctx)
 	c.next.SplitTransactions = findSplitTransactions(before, after, c.next.StartTime)
 	return catalog, err

@@ -42,6 +42,8 @@ type Group struct {
 	// DeletionTime is when this leader last served DeleteRecords. DeleterOpenTime identifies that request's connection,
 	// or is -1 if it was outdated.
 	DeletionTime, DeleterOpenTime time.Duration
+	// DeletionHoldEnd is the loop's time until which DeleteRecords waits for a backup.
+	DeletionHoldEnd time.Duration
 
 	table            *Table
 	settings         effectiveSettings

@@ -173,38 +173,50 @@ func (p *Planner) proposeRetention(g *group.Group, proposed replica.Retention, d
 	}
 }
 
+// deletionHoldPollInterval is how often a waiting DeleteRecords checks whether the hold has ended.
+const deletionHoldPollInterval = 250 * time.Millisecond
+
 // DeleteRecords, on the leader, commits a log start of at least offset; -1 means the log end. openTime is the loop's
 // time at which the request's connection was opened. A delayed request for -1 would delete what was appended after
 // its repetition, so it is refused if another connection or another leader may have deleted records since then.
 // checkAccess, unless it is nil, follows the wait for the leader's confirmation. Its error becomes ErrUnavailable.
+// While a backup holds the group's deletions, the request waits for at most group.MaxDeletionHold.
 func (p *Planner) DeleteRecords(id ids.Group, offset int64, openTime time.Duration, checkAccess func() error, done func(error)) {
 	p.Loop.Post(func() {
-		p.Access.ConfirmLeader(id, func(g *group.Group, err error) {
-			if err == nil && checkAccess != nil && checkAccess() != nil {
-				err = nodeerr.ErrUnavailable
-			}
-			if err != nil {
-				done(err)
-				return
-			}
-			isOnlyLeader := p.Now()-g.GetLeaderAge() <= openTime || g.GetElectionCause().Reason == raft.ReasonFirstElection
-			isCurrent := isOnlyLeader && (g.DeletionTime <= openTime || g.DeleterOpenTime == openTime)
-			if offset == -1 && !isCurrent {
-				done(nodeerr.ErrOutdatedConnection)
-				return
-			}
-			if offset == -1 {
-				offset = g.GetState().NextOffset
-			}
-			if offset < 0 || offset > g.GetState().NextOffset {
-				done(nodeerr.ErrOffsetOutOfRange)
-				return
-			}
-			if g.DeletionTime, g.DeleterOpenTime = p.Now(), -1; isCurrent {
-				g.DeleterOpenTime = openTime
-			}
-			p.proposeRetention(g, replica.Retention{LogStart: offset}, done)
-		})
+		p.deleteRecordsAfterHold(id, offset, openTime, p.Now()+group.MaxDeletionHold, checkAccess, done)
+	})
+}
+
+func (p *Planner) deleteRecordsAfterHold(id ids.Group, offset int64, openTime, waitDeadline time.Duration, checkAccess func() error, done func(error)) {
+	p.Access.ConfirmLeader(id, func(g *group.Group, err error) {
+		if err == nil && checkAccess != nil && checkAccess() != nil {
+			err = nodeerr.ErrUnavailable
+		}
+		if err != nil {
+			done(err)
+			return
+		}
+		isOnlyLeader := p.Now()-g.GetLeaderAge() <= openTime || g.GetElectionCause().Reason == raft.ReasonFirstElection
+		isCurrent := isOnlyLeader && (g.DeletionTime <= openTime || g.DeleterOpenTime == openTime)
+		if offset == -1 && !isCurrent {
+			done(nodeerr.ErrOutdatedConnection)
+			return
+		}
+		if offset == -1 { // resolved before the wait, which must not extend the deletion to later appends
+			offset = g.GetState().NextOffset
+		}
+		if offset < 0 || offset > g.GetState().NextOffset {
+			done(nodeerr.ErrOffsetOutOfRange)
+			return
+		}
+		if p.Now() < min(g.DeletionHoldEnd, waitDeadline) {
+			p.Loop.After(deletionHoldPollInterval, func() { p.deleteRecordsAfterHold(id, offset, openTime, waitDeadline, checkAccess, done) })
+			return
+		}
+		if g.DeletionTime, g.DeleterOpenTime = p.Now(), -1; isCurrent {
+			g.DeleterOpenTime = openTime
+		}
+		p.proposeRetention(g, replica.Retention{LogStart: offset}, done)
 	})
 }
 

@@ -39,6 +39,9 @@ type Snapshot struct {
 	// pages of that index.
 	AbortedStart   int64  `json:"aborted_start,omitempty"`
 	PagePurgePoint *int64 `json:"page_purge_point,omitempty"`
+	// MinDeletionAgeMillis is the time since the leader's last DeleteRecords, or since its election if that is later.
+	// Release 0.5.0 omits it.
+	MinDeletionAgeMillis *int64 `json:"min_deletion_age_ms,omitempty"`
 	// Transactions is set by the admin API, for a group of controller.TransactionsTopic.
 	Transactions []transactions.Description `json:"transactions,omitempty"`
 }
@@ -73,9 +76,20 @@ func (s *Service) TakeSnapshot(id ids.Group, earlier replica.History, done func(
 				StoredBytes: estimateLogBytes(g),
 				History:     g.GetRecentHistory(), ContinuesEarlier: g.ContinuesHistory(&earlier),
 				CompactedThrough: g.GetCoverage().CompactedThrough, LostRanges: g.GetState().ListLostRanges(),
-				LostSettings: g.ExportLostSettings(),
+				LostSettings: g.ExportLostSettings(), MinDeletionAgeMillis: new(min(s.Now()-g.DeletionTime, g.GetLeaderAge()).Milliseconds()),
 			}, nil)
 		})
+	})
+}
+
+// SetDeletionHold makes DeleteRecords wait on this replica for the next group.MaxDeletionHold, or ends that hold.
+func (s *Service) SetDeletionHold(id ids.Group, isHeld bool) {
+	s.Loop.Post(func() {
+		if g := s.Groups.FindGroup(id); g != nil {
+			if g.DeletionHoldEnd = 0; isHeld {
+				g.DeletionHoldEnd = s.Now() + group.MaxDeletionHold
+			}
+		}
 	})
 }
 

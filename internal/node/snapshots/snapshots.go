@@ -18,7 +18,7 @@ import (
 	"pacelog/internal/transport"
 )
 
-// Service keeps no state between calls, so a caller can stop at any time.
+// Service keeps no state between calls, apart from holds that expire, so a caller can stop at any time.
 type Service struct {
 	*process.Context
 	Dependencies
