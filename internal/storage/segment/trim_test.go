@@ -1,12 +1,14 @@
 package segment_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/segment/segmenttest"
+	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/vfs/memfs"
 )
 
@@ -51,5 +53,40 @@ func TestTrimSurvivesAPowerLossAtAnyOperation(t *testing.T) {
 		require.Zero(t, coverage.DamageCount)
 		require.Equal(t, original.GetCoverage().EndDigest, coverage.EndDigest)
 		require.Less(t, coverage.RawBytes, original.GetCoverage().RawBytes/3)
+	}
+}
+
+// The slot that Open could not read may list more blocks than the other.
+func TestRetentionKeepsAFileWithAnUnreadHeaderSlot(t *testing.T) {
+	for _, expiredCount := range []int{10, 20} {
+		for unreadPage := range int64(2) {
+			inner, log := memfs.New(1), generateLog(1, 21)
+			fs := &hookedFS{FS: inner}
+			store := openStore(t, fs)
+			writeAndSync(t, store, log.Batches[:20])
+			_, err := store.Write(smallOptions.EncodeBlocks(log.Batches[20:], true))
+			require.NoError(t, err)
+			var snapshot *memfs.FS
+			fs.beforeIO = func(bool, int64, int) error {
+				snapshot = inner.Clone() // the last one precedes the confirmation
+				return nil
+			}
+			_, err = store.Sync()
+			require.NoError(t, err)
+
+			snapshot.SetReadHook(func(path string, offset int64, data []byte) {
+				if index := unreadPage*vfs.Alignment + 100 - offset; strings.HasSuffix(path, ".seg") && index >= 0 && index < int64(len(data)) {
+					data[index] ^= 1
+				}
+			})
+			store = openStore(t, snapshot)
+			retained := segment.Range{Start: log.GetBoundary(expiredCount), End: log.End}
+			require.NoError(t, trimStore(store, retained.Start))
+			endFaults(snapshot)
+			reloadFiles(t, store)
+			data, err := segmenttest.ReadRange(store, retained, 1<<20)
+			require.NoError(t, err, "%d expired batches, page %d", expiredCount, unreadPage)
+			require.Equal(t, log.GetBytes(retained), data)
+		}
 	}
 }
