@@ -428,3 +428,14 @@ These runs used a copy of the audit with further scenarios, which are not in the
 
 Two bugs were fixed: a [retry that was written twice](bugs/bug-restored-copy-has-the-sequences-of-its-original.md) to a restored copy after two recoveries,
 and the producer store's check for a bad sector, which could compare with a page of another disk.
+
+## Release 0.6.0
+
+`rack_restart_slice` of the acceptance harness ran three times each on 68409b15 and d0efb13c, alternately, on 32 virtual cores. The cell is the p99 of the worst window, with the seconds for which the host kept those cores waiting.
+
+| Build | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 68409b15 | 60.7 ms or more, and not in step in time (637 s) | 52.0 ms (291 s) | 33.0 ms (6 s) |
+| d0efb13c | 50.6 ms (240 s) | 54.5 ms (328 s) | 59.1 ms (328 s) |
+
+Only the run on a quiet host passed, so this neither shows nor excludes a regression. The medians of the total processor time were 1,198 and 1,194 s.

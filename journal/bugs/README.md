@@ -55,6 +55,8 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A restore succeeded while one replica held the data](bug-restore-trusts-outdated-list.md)
 - [A restored or undeleted topic missed the checks of a created one](bug-restored-topic-is-not-treated-as-new.md)
 - [The restore of one topic kept `/readyz` at 503](bug-topic-restore-fails-readiness.md)
+- [A restored Kafka Streams application lost the records that it had purged during the backup](bug-backup-loses-purged-records.md)
+- [A backup from a distant host stalled all commits, and failed KafkaJS producers](bug-distant-backup-fails-commits.md)
 
 ## Recovery and copied disks
 
@@ -377,6 +379,10 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [One join blocked other consumer groups for a minute](bug-mixed-subscriptions-block-coordinator.md)
 - [Partitions lost their consumer, or had two](bug-partitions-lose-their-consumer.md)
 - [aiokafka committed its old position for a recreated or undeleted topic](bug-removed-member-commits-without-generation.md)
+- [One late heartbeat response left a partition without a consumer](bug-heartbeat-timeout-loses-assignment.md)
+- [An offset query during a deletion made a running member skip records](bug-offset-query-removes-running-member.md)
+- [A restarted coordinator left a subscribed topic unassigned](bug-restart-forgets-omitted-topic.md)
+- [An undeletion made running members skip records, also of other topics](bug-undeletion-makes-members-skip-records.md)
 
 ## Compaction, retention and disks
 

@@ -17,3 +17,9 @@ Trimming only while the disk is full would stop just above the reserve.
 a disk that another program has filled completely gains nothing.
 
 **Tests:** `TestShorterRetentionFreesAPartOfASegmentOnAFullDisk`, `TestTrimSurvivesAPowerLossAtAnyOperation`.
+
+**Found by a model testing that fix.**
+
+- A trim deleted a file of which the start had read only the older header slot, and with it the last acknowledged record of a sole replica. A deletion did the same if the log start was between the two ends.
+  Both now leave such a file until its other slot is read, or the next file covers the log start: `TestRetentionKeepsAFileWithAnUnreadHeaderSlot`.
+- Open: with 500 to 1,200 evenly loaded partitions on 900 MB, the flush takes the whole reserve, so no trim can start. One node stayed full in 4 of 4 runs, and three nodes in 1 of 5.
