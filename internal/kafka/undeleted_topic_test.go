@@ -1,12 +1,14 @@
 package kafka
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 )
 
 var (
@@ -109,4 +111,20 @@ func TestWithheldOffsetRemovesOnlyAMemberThatAwaitsIt(t *testing.T) {
 			requireCode(t, variant.expected, c.sendHeartbeat())
 		})
 	}
+}
+
+// Its request equals that of a member which only monitors its offsets, and which a removal would make skip records.
+func TestMemberThatRewindsDuringADeletionResumesAtItsCommittedOffset(t *testing.T) {
+	h := startHarness(t)
+	c := h.newConsumer()
+	c.joinWithTestTopic()
+	requireCode(t, nil, c.commit(7))
+	h.execute(undoableTestTopicDeletion)
+	fetched := c.fetchOffset()
+	h.execute(testTopicUndeletion)
+	var err error
+	if fetched.ErrorCode == 0 && fetched.Offset != 7 && c.sendHeartbeat() == 0 {
+		err = fmt.Errorf("the member got offset %d, and stays", fetched.Offset)
+	}
+	expectedtest.RequireFailure(t, err, "the member got offset -1, and stays")
 }

@@ -54,3 +54,9 @@ already lacks. These figures are from the scheduler's model of one node, with a 
 The rule stays, because a compaction that falls behind stops yielding anyway. Using the pauses only while commits are on time is untried.
 
 **Test.** `TestCompactionUsesASlowDiskThatABackfillLeavesIdle`, an expected failure.
+
+## `TestRequests`: a request for a closed connection
+
+**Cause.** The test repeats a deletion at once after the node has closed its connection. franz-go once refused that with "the broker connection has died", and the node logged no second request, so the client had not yet discarded the connection.
+
+**Fix.** The repetition uses a new client, and must still succeed at its first attempt.

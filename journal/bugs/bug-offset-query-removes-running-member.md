@@ -18,3 +18,6 @@ An answered OffsetFetch or the member's commit clears an entry. Only an offset t
 a response to it is lost, or another client with its ID and host fetches the same offset. It then stays and resets. In the same interval, such a client's query during the deletion still removes the member.
 
 **Tests.** `TestWithheldOffsetRemovesOnlyAMemberThatAwaitsIt`. Its variant "first OffsetFetch" replaces "own OffsetFetch" of `TestUndeletionRemovesOnlyAMemberThatMayLackItsOffsets`, which demanded the removal of a member that had already committed.
+
+**Open,** found by a model testing that fix. A member that returns to its committed offset while the topic is deleted gets none, stays, and resets. The reversed test variant had guarded exactly that, and 0.5.0 has the bug too.
+It is now the expected failure `TestMemberThatRewindsDuringADeletionResumesAtItsCommittedOffset`. Not tried: giving the stored offset to a member that has held the topic since before the deletion, which a successor would remove anyway.

@@ -20,6 +20,8 @@ a disk that another program has filled completely gains nothing.
 
 **Found by a model testing that fix.**
 
-- A trim deleted a file of which the start had read only the older header slot, and with it the last acknowledged record of a sole replica. A deletion did the same if the log start was between the two ends.
-  Both now leave such a file until its other slot is read, or the next file covers the log start: `TestRetentionKeepsAFileWithAnUnreadHeaderSlot`.
+- A trim deleted a file of which the start had read only the older header slot, and with it the last acknowledged record of a sole replica. A trim now leaves such a file until its other slot is read: `TestRetentionKeepsAFileWithAnUnreadHeaderSlot`.
+  The test of power losses therefore reloads the files first, as a node does.
+- Open: a deletion does the same if the log start is between the two slots' ends, which that test has as an expected failure. Keeping such a file failed: a torn slot is common after a power loss,
+  so expired files stayed, and a simulation of full disks no longer ended.
 - Open: with 500 to 1,200 evenly loaded partitions on 900 MB, the flush takes the whole reserve, so no trim can start. One node stayed full in 4 of 4 runs, and three nodes in 1 of 5.

@@ -174,6 +174,8 @@ func checkAdministration(t *testing.T, cluster *testcluster.Cluster) {
 	deletion := &kmsg.DeleteTopicsRequest{TimeoutMillis: 60_000, Topics: []kmsg.DeleteTopicsRequestTopic{{TopicID: getMetadata().TopicID}}}
 	_, err = deletion.RequestWith(ctx, broker)
 	require.Error(t, err)
+	// A new client, because the first may hand a request to the closed connection before it has discarded that.
+	broker = cluster.NewKafkaClient().SeedBrokers()[0]
 	deleted, err := deletion.RequestWith(ctx, broker)
 	require.NoError(t, err)
 	require.Zero(t, deleted.Topics[0].ErrorCode)

@@ -12,11 +12,7 @@ import (
 // DeleteStep deletes at most one segment that lies wholly below logStart, or that compaction or damage has
 // made obsolete. It seals the segment that logStart has entered, so that it can be deleted in its turn.
 func (s *Store) DeleteStep(logStart int64) (isDone bool, usage vfs.Usage, err error) {
-	isFirstExpired := func() bool {
-		// An unread header slot may list blocks up to the next extent.
-		return len(s.extents) > 0 && s.extents[0].End <= logStart &&
-			(!s.extents[0].file.hasUnreadSlot || len(s.extents) > 1 && s.extents[1].Start <= logStart)
-	}
+	isFirstExpired := func() bool { return len(s.extents) > 0 && s.extents[0].End <= logStart }
 	if s.GetCoverage().HasSuspendedRanges {
 		s.update(func() { s.releaseSuspended([]Range{{0, logStart}}) })
 	}
