@@ -28,3 +28,6 @@ A DeleteRecords request waits for at most 15 s. Nothing new is stored.
 **Open:** A leader of 0.5.0 does not tell DeleteRecords from retention, and its snapshots are accepted as before.
 
 **Tests:** `TestBackupKeepsRecordsThatAreDeletedAfterItsConsumerOffsets` on real processes, `TestPassIsRepeatedOnlyForALateDeletion`, `TestDeleteRecordsWaitsForABackupForABoundedTime`.
+
+**Open,** found by a model testing that fix. A distant backup copies the purged topic only after its hold has expired, and so repeats its pass: it was unfinished after 10 passes with 2,000 partitions at 100 ms, and after 17 with 160 at 450 ms.
+Nothing is lost. Not tried: copying the held partitions first.

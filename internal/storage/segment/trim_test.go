@@ -1,6 +1,7 @@
 package segment_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -37,6 +38,7 @@ func TestTrimSurvivesAPowerLossAtAnyOperation(t *testing.T) {
 	original := openStore(t, originalFS)
 	writeAndSync(t, original, log.Batches)
 	retained := segment.Range{Start: log.GetBoundary(41), End: log.End}
+	var untrimmedErr error
 	for operationNumber, isDone := 1, false; !isDone; operationNumber++ {
 		fs := originalFS.Clone()
 		store := openStore(t, fs)
@@ -45,8 +47,12 @@ func TestTrimSurvivesAPowerLossAtAnyOperation(t *testing.T) {
 		fs.PowerCycle()
 		store = openStore(t, fs)
 		scrubStore(t, store)
-		reloadFiles(t, store) // as the node does; it finds the slot that the scrubber has rewritten
 		require.NoError(t, trimStore(store, retained.Start))
+		if store.GetCoverage().RawBytes >= original.GetCoverage().RawBytes/3 {
+			untrimmedErr = fmt.Errorf("the file is not trimmed after a power loss at operation %d", operationNumber)
+			reloadFiles(t, store) // It finds the slot that the scrubber has rewritten. A node does that only at a start, or for a gap.
+			require.NoError(t, trimStore(store, retained.Start))
+		}
 
 		data, err := segmenttest.ReadRange(store, retained, 1<<20)
 		require.NoError(t, err)
@@ -56,6 +62,7 @@ func TestTrimSurvivesAPowerLossAtAnyOperation(t *testing.T) {
 		require.Equal(t, original.GetCoverage().EndDigest, coverage.EndDigest)
 		require.Less(t, coverage.RawBytes, original.GetCoverage().RawBytes/3)
 	}
+	expectedtest.RequireFailure(t, untrimmedErr, "the file is not trimmed")
 }
 
 // The slot that Open could not read may list more blocks than the other.
