@@ -176,6 +176,7 @@ func TestHTTPLoadLosesNothingAcrossFailures(t *testing.T) {
 		Workloads: []loadgen.Workload{{Rate: 200, KeyCount: 36}}, TailCount: 1, Verify: true, Timeout: testcluster.Timeout, ReadTimeout: testcluster.Timeout,
 	})
 	require.NoError(t, err)
+	defer runner.Close()
 	waitForAppends := func() {
 		getCount := func() int64 { return runner.GetResult().Series[0].GetTotal().AcknowledgedCount }
 		expectedCount := getCount() + 300

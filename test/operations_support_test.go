@@ -47,6 +47,7 @@ func startLoad(t *testing.T, cluster *testcluster.Cluster) *loadedCluster {
 		TailCount: 1, Verify: true, Timeout: time.Minute, ReadTimeout: time.Minute,
 	})
 	require.NoError(t, err)
+	t.Cleanup(c.load.Close)
 	require.NoError(t, c.load.Preload(t.Context(), "history", 12<<20))
 	return c
 }

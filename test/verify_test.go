@@ -86,6 +86,7 @@ func TestVerifyDuringCompactionAndRetention(t *testing.T) {
 	defer driver.Close()
 	load, err := loadgen.Start(t.Context(), driver, loadgen.Config{Workloads: []loadgen.Workload{{Name: "live", Rate: 2000, KeyCount: 1500, ProducerCount: 2}}})
 	require.NoError(t, err)
+	defer load.Close()
 	c.WaitUntil("verification has run through 8 MB of compaction and retention", func(ctx context.Context) error {
 		verification, err := c.GetClient().VerifyCluster(ctx, "t", nil)
 		require.NoError(t, err)

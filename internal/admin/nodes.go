@@ -46,8 +46,10 @@ func (s *Service) selectNodes(selection api.NodeSelection) (*controller.Catalog,
 	return catalog, sortNodes(selection.Nodes, rackNodes), nil
 }
 
+// collectNodes waits longer than the status does. Its result cannot tell a slow node from one that is down, and
+// commands choose their nodes by it. The call to a node that stops answering heartbeats ends at once.
 func (s *Service) collectNodes(ctx context.Context, catalog *controller.Catalog, nodes []ids.Node) *api.Nodes {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	return &api.Nodes{Nodes: s.collectState(ctx, catalog, reportRequest{}).describeNodes(nodes)}
 }

@@ -65,7 +65,7 @@ func Run(ctx context.Context, driver Driver, config Config, duration time.Durati
 	return runner.Finish(ctx)
 }
 
-// Start prepares the driver and starts the schedule. The caller must call Finish.
+// Start prepares the driver and starts the schedule. The caller must call Finish or Close before it closes the driver.
 func Start(ctx context.Context, driver Driver, config Config) (*Runner, error) {
 	config, err := config.withDefaults(driver.GetGroupCount())
 	if err != nil {
@@ -273,15 +273,27 @@ func waitForProgress(ctx context.Context, timeout time.Duration, getRemaining fu
 	return true
 }
 
-// Drain stops the schedule and the replaying consumers, and waits for the outstanding appends.
-func (r *Runner) Drain(ctx context.Context) {
+// Close ends the use of the driver, which the caller may then close. It waits for no append, and may follow Finish.
+func (r *Runner) Close() {
+	r.stopScheduleAndReplays()
+	for _, tail := range r.tails {
+		tail.stop()
+	}
+}
+
+func (r *Runner) stopScheduleAndReplays() {
 	r.StopAt(r.GetElapsed())
 	r.generators.Wait()
 	for _, timer := range r.rateTimers {
 		timer.Stop()
 	}
-	r.SetReplayCount(ctx, 0)
+	r.SetReplayCount(context.Background(), 0)
 	r.replays.Wait()
+}
+
+// Drain stops the schedule and the replaying consumers, and waits for the outstanding appends.
+func (r *Runner) Drain(ctx context.Context) {
+	r.stopScheduleAndReplays()
 	remaining := time.Duration(max(r.stopTime.Load(), 0)) + r.config.Timeout - r.GetElapsed()
 	drainContext, cancel := context.WithTimeout(ctx, remaining)
 	defer cancel()

@@ -296,3 +296,16 @@ func TestInvalidWorkloadsAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, message)
 	}
 }
+
+func TestCloseEndsTheUseOfTheDriver(t *testing.T) {
+	driver := newMemoryDriver(1)
+	driver.respond = func(*Append, int64) {} // Close must not wait for an outcome.
+	runner, err := Start(t.Context(), driver, Config{Workloads: []Workload{{Rate: 1000}}, TailCount: 1, Timeout: time.Hour})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return runner.GetProgress().PendingBytes > 0 }, time.Minute, time.Millisecond)
+	runner.Close()
+	sentCount := len(driver.logs[0])
+	time.Sleep(20 * time.Millisecond)
+	require.Len(t, driver.logs[0], sentCount)
+	require.Error(t, runner.tails[0].stopped.Err())
+}

@@ -47,6 +47,7 @@ func runVerified(t *testing.T, driver *kafkadriver.Driver, workload loadgen.Work
 	config := loadgen.Config{Workloads: []loadgen.Workload{workload}, TailCount: 1, Verify: true, Timeout: time.Minute}
 	runner, err := loadgen.Start(t.Context(), driver, config)
 	require.NoError(t, err)
+	defer runner.Close()
 	runner.WaitUntil(t.Context(), time.Second)
 	conditions = append(conditions, func(result *loadgen.Result) bool { return result.Series[0].GetTotal().ScheduledCount > 1000 })
 	for index, condition := range conditions {
@@ -158,6 +159,7 @@ func TestRefusedAppendsAreAbandonedAndLaterOnesSucceed(t *testing.T) {
 		Workloads: []loadgen.Workload{{Rate: 500, KeyCount: 6}}, Timeout: 300 * time.Millisecond, Verify: true,
 	})
 	require.NoError(t, err)
+	defer runner.Close()
 	runner.SetReplayCount(t.Context(), 1)
 	require.Eventually(t, func() bool {
 		result := runner.GetResult()
