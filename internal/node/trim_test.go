@@ -2,6 +2,7 @@ package node
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,25 @@ import (
 
 func TestShorterRetentionFreesAPartOfASegmentOnAFullDisk(t *testing.T) {
 	t.Parallel()
+	requireTrimOnAFullDisk(t, func(*soleNode) {})
+}
+
+func TestShorterRetentionFreesAPartOfASegmentWithATornHeaderSlot(t *testing.T) {
+	t.Parallel()
+	requireTrimOnAFullDisk(t, func(s *soleNode) {
+		s.processLoop.Kill()
+		s.files.RestartProcess()
+		for _, file := range s.files.ListFiles() {
+			if strings.HasSuffix(file.Path, ".seg") {
+				require.NoError(t, s.files.FlipBit(file.Path, 800))
+			}
+		}
+		s.startProcess()
+		require.True(t, s.groups.FindGroup(dataGroup).GetCoverage().HasReloadableFiles)
+	})
+}
+
+func requireTrimOnAFullDisk(t *testing.T, afterSync func(*soleNode)) {
 	s, random := newSoleNode(t), rand.NewChaCha8([32]byte{})
 	for range 60 {
 		value := make([]byte, 50_000)
@@ -19,6 +39,7 @@ func TestShorterRetentionFreesAPartOfASegmentOnAFullDisk(t *testing.T) {
 		s.appendValues(string(value))
 	}
 	s.syncSegments()
+	afterSync(s)
 	getUsedBytes := func() int64 {
 		freeBytes, totalBytes, err := s.files.GetSpace("/")
 		require.NoError(t, err)

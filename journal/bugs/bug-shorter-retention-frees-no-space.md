@@ -20,9 +20,5 @@ a disk that another program has filled completely gains nothing.
 
 **Found by a model testing that fix.**
 
-- A trim deleted a file of which the start had read only the older header slot, and with it the last acknowledged record of a sole replica. A trim now leaves such a file until its other slot is read: `TestRetentionKeepsAFileWithAnUnreadHeaderSlot`.
-  That costs space: a file with a torn slot is not trimmed until it has been scrubbed and the node has restarted. We first reloaded the files in the test of power losses, on the wrong guess that a node does too.
-  It does so only for a gap, so `TestTrimSurvivesAPowerLossAtAnyOperation` has this as an expected failure.
-- Open: a deletion does the same if the log start is between the two slots' ends, which that test has as an expected failure. Keeping such a file failed: a torn slot is common after a power loss,
-  so expired files stayed, and a simulation of full disks no longer ended.
+- A trim, and retention itself, deleted a file of which the start had read only the older header slot, and with it the last acknowledged record of a sole replica. See [its own entry](bug-retention-deletes-partly-read-segment.md).
 - Open: with 500 to 1,200 evenly loaded partitions on 900 MB, the flush takes the whole reserve, so no trim can start. One node stayed full in 4 of 4 runs, and three nodes in 1 of 5.

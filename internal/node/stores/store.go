@@ -215,6 +215,9 @@ func (s *Manager) RefreshFromStore(g *group.Group) {
 		state.store.ReleaseSkippedFiles()
 		state.hasObsoleteSegments = true
 	}
+	if coverage.HasReloadableFiles && state.store.SetUnsuppliedEnd(s.getUnsuppliedEnd(g)) {
+		state.hasObsoleteSegments = true
+	}
 	state.hasObsoleteSegments = state.hasObsoleteSegments || hadSuspendedRanges && !coverage.HasSuspendedRanges
 	if coverage.DamageCount != state.damageCount {
 		s.Logger.Error("dropped a damaged range of segments; it will be fetched from another replica", "group", g.ID,
@@ -230,6 +233,14 @@ func (s *Manager) RefreshFromStore(g *group.Group) {
 	} else if hadGap && !hasGap {
 		s.Events.HandleGapsFilled(g)
 	}
+}
+
+// getUnsuppliedEnd returns the end of the last gap, or 0 if there is none or another replica can fill it.
+func (s *Manager) getUnsuppliedEnd(g *group.Group) int64 {
+	if gaps := g.GetGaps(); len(gaps) > 0 && !s.HasOtherReplicaInStep(g) {
+		return gaps[len(gaps)-1].End
+	}
+	return 0
 }
 
 // NoteStoreError ignores damage, which is no failure of the disk: it only opens a gap.

@@ -74,7 +74,7 @@ func (s *Store) retireIfUnused(file *segmentFile) {
 		return
 	}
 	s.resident = slices.DeleteFunc(s.resident, func(other *segmentFile) bool { return other == file })
-	if !s.isSuspended(file) {
+	if !s.isSuspended(file) && !s.mayHoldOnlyCopy(file) {
 		s.forgetPartlyReadFile(file)
 		s.obsoleteIDs = append(s.obsoleteIDs, file.id)
 		if file.written.hasReferences() {

@@ -309,6 +309,7 @@ func (m *storeModel) repairAndCheck() {
 	require.True(m.t, bytes.Equal(m.log.GetBytes(bounds), data))
 
 	m.store.ReleaseSkippedFiles()
+	m.store.SetUnsuppliedEnd(0)
 	for isDone := false; !isDone; {
 		isDone, _, err = m.store.DeleteStep(m.log.End)
 		require.NoError(m.t, err)

@@ -20,7 +20,7 @@ func Open(fileSystem vfs.FS, directory string, options Options) (*Store, vfs.Usa
 		options.ParentSyncs = new(ParentSyncs)
 	}
 	loader := storeLoader{
-		Store: &Store{fs: fileSystem, directory: directory, options: options.applyDefaults()},
+		Store: &Store{fs: fileSystem, directory: directory, options: options.applyDefaults(), unsuppliedEnd: math.MaxInt64},
 		files: map[int64]*segmentFile{},
 	}
 	if err := loader.load(); err != nil {

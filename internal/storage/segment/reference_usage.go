@@ -73,6 +73,11 @@ func (s *Store) computeReferences() (references References) {
 	for _, current := range s.suspended {
 		references.addFiles(current.file.getReferences())
 	}
+	for _, file := range s.partlyReadFiles {
+		if !s.hasExtent(file) {
+			references.addFiles(file.getReferences())
+		}
+	}
 	for index := range s.extents {
 		references.addExtent(&s.extents[index])
 	}

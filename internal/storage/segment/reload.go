@@ -77,6 +77,35 @@ func (s *Store) addReloadedFile(id int64, loaded *header, invalid []Range) {
 	if s.hasExtent(file) {
 		s.markRecentlyUsed(file)
 	}
+	s.retireIfUnused(file)
+}
+
+// SetUnsuppliedEnd takes the end of the last gap that no other replica can supply, or 0. A file with an unread slot that ends
+// below it outlives retention, trims and compaction; until the first call, every such file does. It reports whether DeleteStep has
+// files to remove as a result, and does no I/O.
+func (s *Store) SetUnsuppliedEnd(end int64) (hasObsoleteFiles bool) {
+	s.mutex.Lock()
+	s.unsuppliedEnd = end
+	hasObsoleteFiles = slices.ContainsFunc(s.partlyReadFiles, func(file *segmentFile) bool {
+		return !s.hasExtent(file) && !s.isSuspended(file) && !s.mayHoldOnlyCopy(file)
+	})
+	s.mutex.Unlock()
+	if hasObsoleteFiles {
+		s.update(s.retirePartlyReadFiles)
+	}
+	return hasObsoleteFiles
+}
+
+// mayHoldOnlyCopy reports whether the unread slot of file may list records that are otherwise lost. It requires the mutex.
+func (s *Store) mayHoldOnlyCopy(file *segmentFile) bool {
+	return file.written.End < s.unsuppliedEnd && slices.Contains(s.partlyReadFiles, file)
+}
+
+// retirePartlyReadFiles requires the mutex.
+func (s *Store) retirePartlyReadFiles() {
+	for _, file := range slices.Clone(s.partlyReadFiles) {
+		s.retireIfUnused(file)
+	}
 }
 
 // suspendInvalidPending takes announced ranges that fail verification, after a power loss during their sync or by the wrong

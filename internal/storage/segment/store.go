@@ -92,7 +92,8 @@ type Store struct {
 	obsoleteIDs     []int64           // files without an extent, to be deleted
 	suspended       []suspendedExtent // see unreadable.go
 	skippedIDs      []int64           // files that Open could not use; see ReleaseSkippedFiles
-	partlyReadFiles []*segmentFile    // those in use with hasUnreadSlot
+	partlyReadFiles []*segmentFile    // those with hasUnreadSlot that are not obsolete
+	unsuppliedEnd   int64             // see SetUnsuppliedEnd
 	unsyncedIDs     []int64           // ascending; files of Write that may exist and have never been synced
 	marker          marker            // changes under markerMutex too
 	nextID          int64

@@ -16,12 +16,12 @@ type Trim struct {
 	RetainedBytes int64 // that it copies
 }
 
-// findTrimSource returns nil unless logStart is inside the last extent of a final, fully read file without references. It
-// requires the mutex.
+// findTrimSource returns nil unless logStart is inside the last extent of a final file without references, which could then be
+// deleted. It requires the mutex.
 func (s *Store) findTrimSource(logStart int64) *extent {
 	source := s.getExtentAt(logStart)
 	if source == nil || source.Start == logStart || source.End != source.file.written.End ||
-		!source.file.isFinal() || source.file.hasUnreadSlot || source.file.written.hasReferences() {
+		!source.file.isFinal() || s.mayHoldOnlyCopy(source.file) || source.file.written.hasReferences() {
 		return nil
 	}
 	return source

@@ -1,13 +1,11 @@
 package segment_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/segment/segmenttest"
 	"pacelog/internal/storage/vfs"
@@ -38,7 +36,6 @@ func TestTrimSurvivesAPowerLossAtAnyOperation(t *testing.T) {
 	original := openStore(t, originalFS)
 	writeAndSync(t, original, log.Batches)
 	retained := segment.Range{Start: log.GetBoundary(41), End: log.End}
-	var untrimmedErr error
 	for operationNumber, isDone := 1, false; !isDone; operationNumber++ {
 		fs := originalFS.Clone()
 		store := openStore(t, fs)
@@ -47,12 +44,8 @@ func TestTrimSurvivesAPowerLossAtAnyOperation(t *testing.T) {
 		fs.PowerCycle()
 		store = openStore(t, fs)
 		scrubStore(t, store)
+		store.SetUnsuppliedEnd(0) // the replica has no gap
 		require.NoError(t, trimStore(store, retained.Start))
-		if store.GetCoverage().RawBytes >= original.GetCoverage().RawBytes/3 {
-			untrimmedErr = fmt.Errorf("the file is not trimmed after a power loss at operation %d", operationNumber)
-			reloadFiles(t, store) // It finds the slot that the scrubber has rewritten. A node does that only at a start, or for a gap.
-			require.NoError(t, trimStore(store, retained.Start))
-		}
 
 		data, err := segmenttest.ReadRange(store, retained, 1<<20)
 		require.NoError(t, err)
@@ -62,44 +55,77 @@ func TestTrimSurvivesAPowerLossAtAnyOperation(t *testing.T) {
 		require.Equal(t, original.GetCoverage().EndDigest, coverage.EndDigest)
 		require.Less(t, coverage.RawBytes, original.GetCoverage().RawBytes/3)
 	}
-	expectedtest.RequireFailure(t, untrimmedErr, "the file is not trimmed")
+}
+
+// openWithUnreadSlot returns a store with one file, whose slots list 20 and 21 batches. Each read of unreadPage fails its checksum.
+func openWithUnreadSlot(t *testing.T, unreadPage int64) (*segment.Store, *memfs.FS, *segmenttest.Log) {
+	inner, log := memfs.New(1), generateLog(1, 21)
+	fs := &hookedFS{FS: inner}
+	store := openStore(t, fs)
+	writeAndSync(t, store, log.Batches[:20])
+	_, err := store.Write(smallOptions.EncodeBlocks(log.Batches[20:], true))
+	require.NoError(t, err)
+	var snapshot *memfs.FS
+	fs.beforeIO = func(bool, int64, int) error {
+		snapshot = inner.Clone() // the last one precedes the confirmation
+		return nil
+	}
+	_, err = store.Sync()
+	require.NoError(t, err)
+
+	snapshot.SetReadHook(func(path string, offset int64, data []byte) {
+		if index := unreadPage*vfs.Alignment + 100 - offset; strings.HasSuffix(path, ".seg") && index >= 0 && index < int64(len(data)) {
+			data[index] ^= 1
+		}
+	})
+	return openStore(t, snapshot), snapshot, log
+}
+
+func countSegmentFiles(fs *memfs.FS) (fileCount int) {
+	for _, file := range fs.ListFiles() {
+		if strings.HasSuffix(file.Path, ".seg") {
+			fileCount++
+		}
+	}
+	return fileCount
 }
 
 // The slot that Open could not read may list more blocks than the other.
 func TestRetentionKeepsAFileWithAnUnreadHeaderSlot(t *testing.T) {
 	for _, expiredCount := range []int{10, 20} {
 		for unreadPage := range int64(2) {
-			inner, log := memfs.New(1), generateLog(1, 21)
-			fs := &hookedFS{FS: inner}
-			store := openStore(t, fs)
-			writeAndSync(t, store, log.Batches[:20])
-			_, err := store.Write(smallOptions.EncodeBlocks(log.Batches[20:], true))
-			require.NoError(t, err)
-			var snapshot *memfs.FS
-			fs.beforeIO = func(bool, int64, int) error {
-				snapshot = inner.Clone() // the last one precedes the confirmation
-				return nil
-			}
-			_, err = store.Sync()
-			require.NoError(t, err)
-
-			snapshot.SetReadHook(func(path string, offset int64, data []byte) {
-				if index := unreadPage*vfs.Alignment + 100 - offset; strings.HasSuffix(path, ".seg") && index >= 0 && index < int64(len(data)) {
-					data[index] ^= 1
+			for _, isReopened := range []bool{false, true} {
+				store, fs, log := openWithUnreadSlot(t, unreadPage)
+				retained := segment.Range{Start: log.GetBoundary(expiredCount), End: log.End}
+				require.False(t, store.SetUnsuppliedEnd(log.End))
+				require.NoError(t, trimStore(store, retained.Start))
+				if endFaults(fs); isReopened {
+					store = openStore(t, fs)
 				}
-			})
-			store = openStore(t, snapshot)
-			retained := segment.Range{Start: log.GetBoundary(expiredCount), End: log.End}
-			require.NoError(t, trimStore(store, retained.Start))
-			endFaults(snapshot)
-			reloadFiles(t, store)
-			data, err := segmenttest.ReadRange(store, retained, 1<<20)
-			if expiredCount == 20 && unreadPage == 0 { // All that the older slot lists has expired, so the file is deleted.
-				expectedtest.RequireFailure(t, err, segment.ErrNotHeld.Error())
-				continue
+				reloadFiles(t, store)
+				data, err := segmenttest.ReadRange(store, retained, 1<<20)
+				require.NoError(t, err, "%d expired batches, page %d", expiredCount, unreadPage)
+				require.Equal(t, log.GetBytes(retained), data)
 			}
-			require.NoError(t, err, "%d expired batches, page %d", expiredCount, unreadPage)
-			require.Equal(t, log.GetBytes(retained), data)
 		}
+	}
+}
+
+func TestExpiredFileWithAnUnreadHeaderSlotIsDeletedOnceNothingDependsOnIt(t *testing.T) {
+	for name, release := range map[string]func(*segment.Store, *memfs.FS){
+		"no gap":   func(store *segment.Store, _ *memfs.FS) { require.True(t, store.SetUnsuppliedEnd(0)) },
+		"recovery": func(store *segment.Store, _ *memfs.FS) { require.NoError(t, store.DropSuspendedRanges()) },
+		"reload": func(store *segment.Store, fs *memfs.FS) {
+			endFaults(fs)
+			reloadFiles(t, store)
+		},
+	} {
+		store, fs, log := openWithUnreadSlot(t, 0)
+		require.NoError(t, deleteExpiredFiles(store, log.End))
+		require.Empty(t, store.GetCoverage().Written)
+		require.Equal(t, 1, countSegmentFiles(fs))
+		release(store, fs)
+		require.NoError(t, deleteExpiredFiles(store, log.End))
+		require.Zero(t, countSegmentFiles(fs), name)
 	}
 }

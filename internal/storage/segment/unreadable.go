@@ -166,10 +166,12 @@ func (s *Store) DropSuspendedRanges() error {
 	}
 	s.ReleaseSkippedFiles()
 	s.update(func() {
-		for _, file := range s.partlyReadFiles {
-			file.hasUnreadSlot = false
-		}
+		partlyReadFiles := s.partlyReadFiles
 		s.partlyReadFiles = nil
+		for _, file := range partlyReadFiles {
+			file.hasUnreadSlot = false
+			s.retireIfUnused(file)
+		}
 		s.releaseSuspended([]Range{{0, math.MaxInt64}})
 		s.isManifestStale = true
 	})
