@@ -46,6 +46,8 @@ type creation struct {
 	offsetsTime time.Time
 	// earlierLogStarts were observed before offsetsTime.
 	earlierLogStarts map[ids.Group]int64
+	// heldGroups have had a late deletion in any pass.
+	heldGroups map[ids.Group]bool
 	// lastPass has the copies of the previous pass, whose files need no check.
 	lastPass map[ids.Group]*groupCopy
 }
@@ -135,12 +137,18 @@ func (c *creation) copyCluster(ctx context.Context, catalog *api.BackupCatalog) 
 	isIncluded := map[[16]byte]bool{}
 	// Committed offsets come first, so that none refers to a topic or a record that is newer than the backup.
 	for _, isOffsetsPhase := range []bool{true, false} {
+		// With a cut, the snapshots of the committed offsets have been taken already.
+		if !isOffsetsPhase || len(c.cut.snapshots) > 0 {
+			if err := c.copyHeldTopics(ctx, catalog, isIncluded); err != nil {
+				return nil, err
+			}
+		}
 		for _, topic := range catalog.Topics {
 			if (topic.Name == controller.OffsetsTopic) == isOffsetsPhase {
 				isIncluded[topic.ID] = true
 			}
 		}
-		if _, err := c.copyNewGroups(ctx, catalog, isIncluded); err != nil {
+		if _, err := c.copyNewGroups(ctx, catalog, isIncluded, workerCount); err != nil {
 			return nil, err
 		}
 		if catalog, err = c.fetchCatalog(ctx); err != nil {
@@ -149,7 +157,7 @@ func (c *creation) copyCluster(ctx context.Context, catalog *api.BackupCatalog) 
 	}
 	// A snapshot may know of groups that its topic has gained meanwhile, and would refuse keys without them.
 	for {
-		if copiedCount, err := c.copyNewGroups(ctx, catalog, isIncluded); err != nil || copiedCount == 0 {
+		if copiedCount, err := c.copyNewGroups(ctx, catalog, isIncluded, workerCount); err != nil || copiedCount == 0 {
 			catalog.Topics = slices.DeleteFunc(catalog.Topics, func(topic controller.Topic) bool { return !isIncluded[topic.ID] })
 			return catalog, err
 		}
@@ -160,7 +168,7 @@ func (c *creation) copyCluster(ctx context.Context, catalog *api.BackupCatalog) 
 }
 
 // copyNewGroups makes the next manifest's groups those of the included topics, apart from any that are being deleted.
-func (c *creation) copyNewGroups(ctx context.Context, catalog *api.BackupCatalog, isIncluded map[[16]byte]bool) (int, error) {
+func (c *creation) copyNewGroups(ctx context.Context, catalog *api.BackupCatalog, isIncluded map[[16]byte]bool, concurrency int) (int, error) {
 	if err := c.checkForgottenGroups(catalog); err != nil {
 		return 0, err
 	}
@@ -185,7 +193,7 @@ func (c *creation) copyNewGroups(ctx context.Context, catalog *api.BackupCatalog
 	isAtCut := func(copier *groupCopier) bool { return c.cut.snapshots[copier.id].Snapshot != nil }
 	isOther := func(copier *groupCopier) bool { return !isAtCut(copier) }
 	copiers = slices.Concat(slices.DeleteFunc(slices.Clone(copiers), isOther), slices.DeleteFunc(copiers, isAtCut))
-	err := runWorkers(ctx, copiers, func(ctx context.Context, copier *groupCopier) error { return copier.copyGroup(ctx) })
+	err := runWorkersWithLimit(ctx, concurrency, copiers, func(ctx context.Context, copier *groupCopier) error { return copier.copyGroup(ctx) })
 	for _, copier := range copiers {
 		if !copier.isDeleted {
 			c.next.Groups[copier.id] = &copier.copy

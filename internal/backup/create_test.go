@@ -175,7 +175,7 @@ func (f *fakeNode) readBlocks(request *http.Request) any {
 	// An empty block's compaction point is its end.
 	block := segment.EncodeEmptyBlock(segment.Range{Start: start, End: max(start+blockLength, f.compactionPoint)}, 1)
 	if f.blockRawBytes > 0 {
-		block = newFilledBlock(start, f.blockRawBytes)
+		block = newFilledBlock(start-start%blockLength, f.blockRawBytes)
 	}
 	return api.EncodeSnapshotBlocks(&node.SnapshotBlocks{
 		Blocks: []segment.Block{block}, CleanPoint: max(f.purgePoint, f.compactedThrough), PurgePoint: f.purgePoint,

@@ -70,8 +70,9 @@ func (c *creation) copyToCut(ctx context.Context, catalog *api.BackupCatalog) (*
 		return nil, cutErr
 	}
 	c.cut.positions, c.offsetsTime = start.positions, time.Now()
-	cutTopics, heldGroups := map[[16]byte]bool{}, map[ids.Group]bool{}
-	defer c.releaseDeletions(ctx, heldGroups)
+	cutTopics := map[[16]byte]bool{}
+	c.heldGroups = map[ids.Group]bool{}
+	defer c.releaseDeletions(ctx, c.heldGroups)
 	for pass := 1; ; pass++ {
 		var err error
 		if len(c.coordinatorGroups) > 0 { // An earlier catalog may lack a topic with a commit from before the cut.
@@ -97,13 +98,13 @@ func (c *creation) copyToCut(ctx context.Context, catalog *api.BackupCatalog) (*
 			return nil, errNoCut
 		}
 		for _, id := range lateGroups {
-			heldGroups[id] = true
+			c.heldGroups[id] = true
 		}
-		c.holdDeletions(ctx, heldGroups)
+		c.holdDeletions(ctx, c.heldGroups)
 		var offsetGroups, otherGroups []ids.Group
 		for _, topic := range catalog.Topics {
 			// A producer that has committed in one partition may soon use the others.
-			if pass >= fullCutPass || slices.ContainsFunc(topic.Groups, func(id ids.Group) bool { return commits.groups[id] || heldGroups[id] }) {
+			if pass >= fullCutPass || slices.ContainsFunc(topic.Groups, func(id ids.Group) bool { return commits.groups[id] || c.heldGroups[id] }) {
 				cutTopics[topic.ID] = true
 			}
 			if topic.Name == controller.OffsetsTopic {

@@ -27,14 +27,15 @@ const (
 	maxExactCopyBytes = 1 << 20
 	// maxRestartCount bounds how often compaction may invalidate the copy of one group.
 	maxRestartCount = 20
-	// maxExpiryCount bounds the snapshots of one group that are replaced because retention has passed the copy.
+	// maxExpiryCount bounds the snapshots of one group that are replaced because retention has passed the copy. The
+	// last one is then copied from its end.
 	maxExpiryCount = 3
 )
 
 // errOvertaken means that compaction has removed records which the snapshot or the earlier chunks depend on.
 var errOvertaken = errors.New("compaction overtakes the copy; raise the topic's compaction.retain.bytes or delete.retention.ms")
 
-// errOutrun means that retention keeps deleting records before they are copied.
+// errOutrun means that retention has deleted all records of a snapshot before any was copied.
 var errOutrun = errors.New("retention deletes records faster than they are copied; raise it, or back up under less load")
 
 // groupCopier brings the copy of one group up to a current snapshot. The cluster retains nothing for it: after any
@@ -162,9 +163,7 @@ func (g *groupCopier) copySnapshot(ctx context.Context, taken leaderSnapshot) (e
 	}
 	// A copy that is slower than the group's appends never reaches the end of a snapshot.
 	if g.receivedBytes > 0 && snapshot.Offsets.Start > g.copy.getChunksEnd() {
-		if g.expiryCount++; g.expiryCount > maxExpiryCount {
-			return errOutrun
-		}
+		g.expiryCount++
 	}
 	g.copy.adoptSnapshot(snapshot)
 	g.copy.hasLateDeletion = g.mayHaveLateDeletion(g.id, taken)
@@ -180,7 +179,12 @@ func (g *groupCopier) copySnapshot(ctx context.Context, taken leaderSnapshot) (e
 		if g.copy.getChunksEnd() >= g.copy.Offsets.End {
 			break
 		}
-		if err := g.copyChunk(ctx, leader, snapshot); err != nil {
+		err := g.copyChunk(ctx, leader, snapshot)
+		// The cut has no other snapshot.
+		if err != nil && (g.expiryCount >= maxExpiryCount || snapshot == g.cut.snapshots[g.id].Snapshot) {
+			err = g.copyNewestFirst(ctx, taken, err)
+		}
+		if err != nil {
 			return err
 		}
 	}

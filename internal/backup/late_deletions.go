@@ -42,6 +42,18 @@ func (c *creation) listGroupsWithLateDeletions(catalog *api.BackupCatalog) (grou
 	return groups
 }
 
+// copyHeldTopics adds the topics of c.heldGroups to isIncluded, and copies them. They precede the other topics, and get more
+// workers, because their hold expires.
+func (c *creation) copyHeldTopics(ctx context.Context, catalog *api.BackupCatalog, isIncluded map[[16]byte]bool) error {
+	for _, topic := range catalog.Topics {
+		if slices.ContainsFunc(topic.Groups, func(id ids.Group) bool { return c.heldGroups[id] }) {
+			isIncluded[topic.ID] = true
+		}
+	}
+	_, err := c.copyNewGroups(ctx, catalog, isIncluded, cutWorkerCount)
+	return err
+}
+
 // holdDeletions runs between two passes. It also records the log starts that precede the next consumer offsets.
 func (c *creation) holdDeletions(ctx context.Context, groups map[ids.Group]bool) {
 	c.earlierLogStarts = map[ids.Group]int64{}

@@ -57,3 +57,28 @@ func TestPassIsRepeatedOnlyForALateDeletion(t *testing.T) {
 		})
 	}
 }
+
+// The hold of DeleteRecords expires, however long the other topics take.
+func TestTopicWithALateDeletionIsCopiedFirstInTheNextPass(t *testing.T) {
+	c := startFakeCoordinator(t)
+	c.catalog.Topics = append(c.catalog.Topics, newTopic(controller.OffsetsTopic, 4))
+	c.otherGroups = append(c.otherGroups, api.Group{ID: 4})
+	c.offsets.End = blockLength
+	c.beforeSnapshot = func(id string) error {
+		c.minDeletionAgeMillis, c.offsets.Start = nil, 0
+		if id == "3" {
+			c.minDeletionAgeMillis, c.offsets.Start = new(int64), blockLength
+		}
+		return nil
+	}
+	c.commitDuringCopy(2)
+	listCommits := c.listCommits
+	c.listCommits = func(query transactions.CommitQuery) any {
+		if query.HoldMillis > 0 {
+			c.reads, c.offsets.End = nil, c.offsets.End+blockLength
+		}
+		return listCommits(query)
+	}
+	require.NoError(t, c.createBackup())
+	require.Equal(t, []string{"3@20", "4@10", "4@20", "2@20"}, c.reads)
+}

@@ -29,5 +29,6 @@ A DeleteRecords request waits for at most 15 s. Nothing new is stored.
 
 **Tests:** `TestBackupKeepsRecordsThatAreDeletedAfterItsConsumerOffsets` on real processes, `TestPassIsRepeatedOnlyForALateDeletion`, `TestDeleteRecordsWaitsForABackupForABoundedTime`.
 
-**Open,** found by a model testing that fix. A distant backup copies the purged topic only after its hold has expired, and so repeats its pass: it was unfinished after 10 passes with 2,000 partitions at 100 ms, and after 17 with 160 at 450 ms.
-Nothing is lost. Not tried: copying the held partitions first.
+**Found by a model testing that fix.** A distant backup copied the purged topic only after its hold had expired, and so repeated its pass: it was unfinished after 10 passes with 2,000 partitions at 100 ms, and after 17 with 160 at 450 ms.
+Each pass now copies the held topics first, 32 partitions at a time, and with a cut even before the consumer offsets, whose snapshots it already has. Renewing the hold would not help, because one request waits for only 15 s.
+The held partitions' new records must still arrive within that time. `TestTopicWithALateDeletionIsCopiedFirstInTheNextPass`
