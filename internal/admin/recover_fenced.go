@@ -21,6 +21,9 @@ func planWithFenced(
 		planSource = planFencedSource
 	}
 	plan, request, err := planSource(group, copies, choices, abandoned...)
+	if err == nil {
+		addHiddenDiskRisks(plan, copies, choices)
+	}
 	if err != nil || plan.KeepsReplicas {
 		return plan, request, err
 	}

@@ -186,6 +186,22 @@ func (p *logPlan) addProducerRisks(plan *api.Recovery, group *controller.Group, 
 	}
 }
 
+// addHiddenDiskRisks names each voter's disk that its node has left for an earlier one.
+func addHiddenDiskRisks(plan *api.Recovery, copies map[ids.Node]*node.GroupCopies, choices *api.RecoverRequest) {
+	locations := map[string]bool{}
+	for _, answer := range copies {
+		for _, member := range answer.HiddenMembers {
+			if holder := copies[member.Node]; holder == nil || holder.Incarnation != member.Incarnation {
+				locations[member.FormatLocation()] = true
+			}
+		}
+	}
+	for _, location := range slices.Sorted(maps.Keys(locations)) {
+		addRisk(plan, choices.AcceptsLoss, fmt.Sprintf("Acknowledged records may be in directory %s; that node has returned to an earlier data directory.", location),
+			"Restart it on the later one (if that is under a mount, unmount it and add --abandon-volume), or continue without it with --accept-loss")
+	}
+}
+
 // listExporters returns every node that has answered, because even one without a copy may have batches in its WAL.
 func listExporters(source *replica.History, copies map[ids.Node]*node.GroupCopies, abandoned []ids.Node) (exporters []recovery.Exporter) {
 	for _, id := range slices.Sorted(maps.Keys(copies)) {

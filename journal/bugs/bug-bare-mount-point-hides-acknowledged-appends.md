@@ -28,7 +28,12 @@ An unknown incarnation with a cluster passes, because a peer may have missed a s
 **No fix is possible for the rest.** Take two histories on one file system. In the first, an operator deletes the data directories of two nodes in turn, creates empty ones, and waits each time until the cluster is healthy. Then the third node fails.
 In the second, the operator moves those directories aside instead, and later mounts them over the new ones. Up to that mount, the nodes see the same. The first history needs them to acknowledge appends, and the second needs them to refuse.
 
-**Cost.** Two fields of cluster version 6. A node that moves from a volume to a plain directory, empty, needs the new setting once. Partitions with one replica are uneven for a day after a rebuild.
+**The return is no longer silent.** In the second history the partitions had no leader, nothing said why, and `group recover` gave the appends up without a refusal. A witness now stores the disk that an earlier one displaces (`rollback/hidden_disks.go`).
+The status names its directory while a partition without a leader has it as a voter, and a recovery needs `--accept-loss`. Restarting a node on its later directory brings every append back. Until then those partitions are unavailable.
+Refusing the earlier disk was rejected: it may hold sole replicas, and its refusal brings no majority back. So was a search for the moved directory beside the empty one, which finds only one of the ways to move it.
+`TestWitnessNamesHiddenDirectoriesUntilNoGroupNeedsThem`, `TestRecoveryWithoutAHiddenDirectoryNeedsConsent`
+
+**Cost.** Three fields of cluster version 6. A node that moves from a volume to a plain directory, empty, needs the new setting once. Partitions with one replica are uneven for a day after a rebuild.
 
 The same tester showed that an empty node with several directories compared only its first. It now sends and compares all of them.
 

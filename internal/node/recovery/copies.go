@@ -10,6 +10,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/rollback"
 	"pacelog/internal/node/status"
 	"pacelog/internal/node/stores"
 	"pacelog/internal/raft"
@@ -58,6 +59,8 @@ type GroupCopies struct {
 	KnownLeader *ids.Node `json:"known_leader,omitempty"`
 	// PlacedNodes are the group's voters according to this node's catalog.
 	PlacedNodes []ids.Node `json:"placed_nodes,omitempty"`
+	// HiddenMembers are disks of other nodes that may hold acknowledged appends, and probably still exist.
+	HiddenMembers []rollback.HiddenMember `json:"hidden_members,omitempty"`
 	// IsRecovering means that a recovery is running on the node. No copy is listed then.
 	IsRecovering bool `json:"is_recovering"`
 	// HasUnreadStore means that the segments of the current replica are not open yet, or failed to open.
@@ -234,7 +237,7 @@ func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 	s.Loop.Post(func() {
 		copies := &GroupCopies{
 			Incarnation: s.Directory.GetIncarnation(), KnownTerm: max(s.Routes.GetGroupView(id).Term, s.Replicas.GetMinTerm(id)),
-			IsRecovering: slices.Contains(s.recoveringGroups, id),
+			IsRecovering: slices.Contains(s.recoveringGroups, id), HiddenMembers: s.Rollback.ListHiddenMembers(id),
 		}
 		if leader := s.Routes.GetGroupView(id).Leader; leader != ids.NoNode {
 			copies.KnownLeader = &leader

@@ -8,6 +8,7 @@ import (
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/producers"
+	"pacelog/internal/node/rollback"
 	"pacelog/internal/node/routing"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/node/status"
@@ -100,6 +101,7 @@ type Routes interface {
 type Rollback interface {
 	IsDiverged(g *group.Group) bool
 	IsUnconfirmedCopy(g *group.Group) bool
+	ListHiddenMembers(id ids.Group) []rollback.HiddenMember
 	ObserveMembership(id ids.Group, membership *raft.Membership)
 	StopReplica(g *group.Group)
 }

@@ -122,6 +122,7 @@ func (d *Detector) replacePosition(p *peers.Peer, replacement peerWALPosition) {
 // CheckBoot reports whether the last of boots may be accepted. Otherwise it tells p to rebuild its data.
 func (d *Detector) CheckBoot(p *peers.Peer, incarnation ids.Incarnation, boots []datadir.Boot) bool {
 	state := getPeerState(p)
+	d.noteReturningDisk(p, incarnation)
 	position, current := state.selectPosition(incarnation), boots[len(boots)-1]
 	// Before version.Cluster6, a node that cannot store its reset restarts until boots no longer reaches back to the position.
 	// Until then the position decides: a boot is also contradicted if a later one has merely superseded it.
@@ -161,6 +162,7 @@ func (d *Detector) GetKnownAddress(p *peers.Peer) string { return getPeerState(p
 func (d *Detector) VerifyBoot(p *peers.Peer, boots []datadir.Boot, isCopy bool) {
 	state := getPeerState(p)
 	state.switchIncarnation(p.Description.Incarnation)
+	state.forgetHiddenDisk(p.Description.Incarnation)
 	state.position.address = p.Description.PeerAddress
 	state.previousPosition = state.position
 	state.position.advance(p.Description.Incarnation, boots[len(boots)-1])

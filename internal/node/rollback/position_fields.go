@@ -3,6 +3,7 @@ package rollback
 import (
 	"math"
 
+	"pacelog/internal/ids"
 	"pacelog/internal/node/process"
 	"pacelog/internal/version"
 	"pacelog/internal/wire"
@@ -13,6 +14,7 @@ const (
 	tagSuperseded    = 1 // from version.Cluster5
 	tagConfirmedBoot = 2 // from version.Cluster6
 	tagMount         = 3 // from version.Cluster6
+	tagHidden        = 4 // from version.Cluster6
 )
 
 // unknownBootNumber is the confirmedBootNumber of a peer that this node has not met since version.Cluster6.
@@ -24,6 +26,7 @@ type positionFields struct {
 	// confirmedBootNumber is this node's newest boot that the peer has confirmed, or 0.
 	confirmedBootNumber uint64
 	mount               process.Mount
+	hidden              []ids.Incarnation // see hidden_disks.go
 }
 
 func (f *positionFields) encode(w *wire.Writer, clusterVersion version.Cluster) {
@@ -40,6 +43,11 @@ func (f *positionFields) encode(w *wire.Writer, clusterVersion version.Cluster) 
 			field.PutString(f.mount.Point)
 			field.PutString(f.mount.Root)
 		})
+		w.PutField(tagHidden, func(field *wire.Writer) {
+			for _, incarnation := range f.hidden {
+				field.PutUint(uint64(incarnation))
+			}
+		})
 	}
 }
 
@@ -55,6 +63,10 @@ func decodePositionFields(r *wire.Reader) positionFields {
 			decoded.confirmedBootNumber = field.GetUint()
 		case tagMount:
 			decoded.mount = process.Mount{Point: field.GetString(), Root: field.GetString()}
+		case tagHidden:
+			for len(field.Buffer) > 0 && field.Err == nil {
+				decoded.hidden = append(decoded.hidden, ids.Incarnation(field.GetUint()))
+			}
 		default:
 			field.Fail()
 		}

@@ -2,6 +2,7 @@
 // feed the state machine in replica_state.go:
 //   - peer_position.go: peers remember how far this node's WAL was durable, and confirm or contradict its boot.
 //   - superseded.go lets a disk return after a start without it.
+//   - hidden_disks.go remembers the disk that such a return displaces.
 //   - mount.go keeps a node out that starts on the bare mount point of its volume.
 //   - vote_floor.go covers the writes that no peer has heard of.
 //   - planned_leader.go uses its polls to spread the leaders after a restart of whole groups.
@@ -85,6 +86,7 @@ func (d *Detector) TickChecks() {
 	d.tickMarker()
 	d.tickVoteFloors()
 	d.tickDivergence()
+	d.tickHiddenDisks()
 }
 
 func (d *Detector) GetConfirmingIncarnation(p *peers.Peer) ids.Incarnation {

@@ -69,6 +69,7 @@ func (r *Reporter) finishReport(survey *replicaSurvey) *Report {
 	report.AppendFailures = r.Appends.ListAppendFailures()
 	report.Problems = append(report.Problems, r.Indirect.DescribeBrokenLinks(r.Now())...)
 	report.Problems = append(report.Problems, r.Rollback.DescribeDivergence()...)
+	report.Problems = append(report.Problems, r.Rollback.DescribeHiddenDisks()...)
 	if problem := r.describeSecondCluster(); problem != "" {
 		report.Problems = append(report.Problems, problem)
 	}

@@ -107,6 +107,7 @@ type Indirect interface {
 // Rollback is implemented by rollback.Detector.
 type Rollback interface {
 	DescribeDivergence() (problems []string)
+	DescribeHiddenDisks() (problems []string)
 	DescribeUnconfirmed(replicaCount int) string
 	IsDiverged(g *group.Group) bool
 	IsUnconfirmedCopy(g *group.Group) bool
