@@ -125,3 +125,28 @@ func TestLongPipelinedBatchIsFlushedInPartsAndInOrder(t *testing.T) {
 		require.Equal(t, expected, <-events)
 	}
 }
+
+func TestInputThatArrivesDuringTheTasksPrecedesTheFlush(t *testing.T) {
+	var isBusy atomic.Bool
+	l := startPipelinedLoop(t, &isBusy)
+	socket, client := connectSocket(t, l)
+	socket.ReadWithoutDelay()
+	batchIndexes := make(chan int64, 2)
+	socket.StartReader(func() {
+		buffer := make([]byte, 1)
+		for _, err := socket.Read(buffer); err == nil; _, err = socket.Read(buffer) {
+			isFirst := buffer[0] == 0
+			l.Post(func() {
+				if batchIndexes <- l.GetStatistics().BatchCount; isFirst {
+					_, _ = client.Write([]byte{1})
+					sleepPrecisely(minRepollDelay)
+				}
+			})
+		}
+	})
+	// A slow host may end some batches at maxPipelinedBatchTime.
+	require.Eventually(t, func() bool {
+		_, err := client.Write([]byte{0})
+		return err == nil && <-batchIndexes == <-batchIndexes
+	}, testTimeout, time.Millisecond)
+}
