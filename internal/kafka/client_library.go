@@ -48,6 +48,7 @@ const (
 	mayOmitUnconfirmedTopic
 	copiesTopicSettings
 	keepsPositionsInRejoin
+	validatesFetchedEpoch
 
 	// The traits that concern a failed node.
 	detachesPartitionsOfUnlistedNode
@@ -73,7 +74,7 @@ var clientTable = []clientRow{
 	newClientRow(`^apache-kafka-java `, ``, clientProfile{
 		library: Java, unverifiableRetryError: kerr.ProducerFenced,
 		traits: repeatsTimestamps | neverReusesSequences | renumbersAfterFinalError | leavesFollowerAfterError |
-			acceptsLateEmptyBatch | takesFetchNotice | abortsAfterUnknownProducer,
+			acceptsLateEmptyBatch | takesFetchNotice | abortsAfterUnknownProducer | validatesFetchedEpoch,
 	}),
 	// So does librdkafka. For a batch that it has sent before, this error is fatal, and means "possibly persisted".
 	newClientRow(`^confluent-kafka|rdkafka`, ``, clientProfile{
@@ -84,6 +85,8 @@ var clientTable = []clientRow{
 			detachesPartitionsOfUnlistedNode | takesHintNotice | abortsAfterUnknownProducer | stopsAtFencedBatch |
 			takesEmptyBatchForLargeRecord,
 	}),
+	// It has leader epochs from 2.1 on. A binding's version ends with that of the library.
+	newClientRow(`(rdkafka[ -]|^confluent-kafka-go )v?(2\.[1-9]|[3-9]\.)`, ``, clientProfile{traits: validatesFetchedEpoch}),
 	newClientRow(`^sarama `, ``, clientProfile{
 		traits: backsOffAfterRedirect | prefersLeaderFromFetch11 | keepsEpochAtPreferredReplica | acceptsLateEmptyBatch,
 	}),

@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/node"
 )
 
@@ -149,7 +147,6 @@ func TestMemberIsRemovedWhenARestoreOrAnUndeletionReusesItsTopicName(t *testing.
 	for name, steps := range map[string]struct{ beforeJoin, afterJoin []controller.Command }{
 		"restore":                      {nil, []controller.Command{deletion, newTestTopicRestore(false), newTestTopicRestore(true)}},
 		"undeletion after a successor": {[]controller.Command{deletion, creation}, []controller.Command{testTopicDeletion, undeletion}},
-		"assignment while deleted":     {[]controller.Command{deletion}, []controller.Command{undeletion}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := startHarness(t)
@@ -190,21 +187,6 @@ func TestKafkaPythonIsRemovedByAHeartbeatAfterItsRefusedCommit(t *testing.T) {
 		requireCode(t, kerr.UnknownMemberID, c.commit(7))
 		c.requireOffset(-1)
 	}
-}
-
-// A consumer with assign() asks for its offset only once, and then waits for the topic.
-func TestConsumerThatStartsWhileItsTopicIsDeletedResumesAfterTheUndeletion(t *testing.T) {
-	h := startHarness(t)
-	c := h.newConsumer()
-	requireCode(t, nil, c.commit(40))
-	h.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: testTopic, IsUndoable: true}})
-	var err error
-	if fetched := c.fetchOffset(); fetched.ErrorCode == 0 && fetched.Offset != 40 {
-		err = fmt.Errorf("the consumer got offset %d, and will reset", fetched.Offset)
-	}
-	h.execute(controller.Command{UndeleteTopic: &controller.DeletedTopic{Name: testTopic}})
-	c.requireOffset(40)
-	expectedtest.RequireFailure(t, err, "will reset")
 }
 
 // aiokafka commits its positions once more before it joins again, by then without a generation.

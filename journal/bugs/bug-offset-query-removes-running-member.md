@@ -19,5 +19,4 @@ a response to it is lost, or another client with its ID and host fetches the sam
 
 **Tests.** `TestWithheldOffsetRemovesOnlyAMemberThatAwaitsIt`. Its variant "first OffsetFetch" replaces "own OffsetFetch" of `TestUndeletionRemovesOnlyAMemberThatMayLackItsOffsets`, which demanded the removal of a member that had already committed.
 
-**Open,** found by a model testing that fix. A member that returns to its committed offset while the topic is deleted gets none, stays, and resets. The reversed test variant had guarded exactly that, and 0.5.0 has the bug too.
-It is now the expected failure `TestMemberThatRewindsDuringADeletionResumesAtItsCommittedOffset`. Not tried: giving the stored offset to a member that has held the topic since before the deletion, which a successor would remove anyway.
+**Replaced** by [a later fix](bug-consumer-gets-no-offset-during-deletion.md), with these tests, after a model had found this: A member that returns to its committed offset while the topic is deleted gets none, stays, and resets. The reversed test variant had guarded exactly that, and 0.5.0 has the bug too.

@@ -23,3 +23,5 @@ The term still counts, for a deletion by release 0.5.0.
 A member is still removed if the metadata group was recovered, or the released term rose for another reason, between deletion and undeletion.
 
 **Tests.** `TestUndeletionRemovesOnlyAMemberThatMayLackItsOffsets`, `TestSecondUndeletionDoesNotHideASuccessorFromItsMember`.
+
+[A later fix](bug-consumer-gets-no-offset-during-deletion.md) gives such members their offsets, and has removed the marks, the tagged field and the first test.

@@ -28,8 +28,6 @@ type classicMembership struct {
 	isStoringAssignment      bool
 	livenessCheckStart       time.Time // see checkForCrashedMembers
 	checkedOutage            *outage   // see mayBeAffectedBy
-	// awaitedOffsets has the ID of the member that needs each offset; see noteAwaitedOffsets.
-	awaitedOffsets map[topicPartition]string
 
 	// storedState is the committed record of its state if that has static members, and otherwise nil.
 	storedState *kmsg.GroupMetadataValue
@@ -62,7 +60,6 @@ type member struct {
 	checkedPartitions   partitionSetVersion // see checkAddedPartitions
 	checkedGroupEnd     ids.Group           // the catalog's NextGroup when it last held no partition of a deleted topic's successor
 	refusedCommitCount  int                 // see deferRemovalToHeartbeat
-	mayLackOffsets      bool                // it may have asked for its offsets in a topic while that was deleted
 	unreleasedTopics    []string            // see noteUnreleasedTopics
 
 	// These are set while a request waits. Each has room for its one answer.

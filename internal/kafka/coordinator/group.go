@@ -35,6 +35,8 @@ type Client struct {
 	ConnectionTime time.Duration
 	// KeepsPositionsInRejoin means that a refused commit just before a JoinGroup does not make it discard its positions.
 	KeepsPositionsInRejoin bool
+	// ValidatesFetchedEpoch means that its consumer asks a partition's leader where the epoch of a fetched offset ends.
+	ValidatesFetchedEpoch bool
 }
 
 // group is a consumer group. Its offsets partition's mutex guards it.

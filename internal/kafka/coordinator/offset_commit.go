@@ -149,9 +149,6 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 		write.release()
 		return p.confirmRefusal(ctx, code)
 	}
-	for _, key := range keys {
-		g.clearAwaitedOffset(key, request.MemberID)
-	}
 	if !isClockConfirmed && g.state == stateEmpty && !g.stateTime.Equal(unknownTime) {
 		g.renewEmptyState()
 	}

@@ -38,7 +38,9 @@ func (c *Coordinator) FetchOffsets(
 	p.mutex.Unlock()
 	var catalog *controller.Catalog
 	if code == 0 {
-		catalog, code = p.dropStaleOffsets(ctx, offsets)
+		// Admin clients do not require stable offsets by default.
+		reader := offsetReader{namesPartitions: topics != nil, validatesEpoch: requiresStable && client.ValidatesFetchedEpoch}
+		catalog, code = p.dropStaleOffsets(ctx, groupID, reader, offsets)
 	}
 	if code == 0 {
 		code = p.loadMetadata(ctx, offsets)
@@ -96,9 +98,6 @@ func (c *Coordinator) FetchOffsets(
 			})
 		}
 	}
-	if request.Topics != nil { // A member names its partitions.
-		p.noteFetchedOffsets(groupID, client, catalog, results)
-	}
 	return results, 0
 }
 
@@ -145,11 +144,14 @@ func (g *group) selectOffsets(topics []kmsg.OffsetFetchRequestGroupTopic, checkT
 	return offsets
 }
 
-// dropStaleOffsets removes the offsets whose log group no longer has their partition's name. It returns the catalog in which
-// the others have theirs, or an error code.
-func (p *offsetsPartition) dropStaleOffsets(ctx context.Context, offsets map[topicPartition]committedOffset) (*controller.Catalog, int16) {
+// dropStaleOffsets removes the offsets whose log group no longer has their partition's name, except those of a deleted topic
+// that reader may get. It returns the catalog by which it has decided, or an error code.
+func (p *offsetsPartition) dropStaleOffsets(
+	ctx context.Context, groupID string, reader offsetReader, offsets map[topicPartition]committedOffset,
+) (*controller.Catalog, int16) {
 	confirmation := p.confirmPartitions(ctx, slices.Collect(maps.Keys(offsets)))
 	catalog := p.node.GetCatalog()
+	deleted := p.newDeletedTopicOffsets(groupID, catalog, reader)
 	for key, offset := range offsets {
 		logGroup, code := resolvePartition(catalog, confirmation, key)
 		if code != 0 && code != kerr.UnknownTopicOrPartition.Code {
@@ -158,7 +160,11 @@ func (p *offsetsPartition) dropStaleOffsets(ctx context.Context, offsets map[top
 		if offset.logGroup == 0 && logGroup != 0 { // selectOffsets did not know the partition
 			return nil, kerr.CoordinatorLoadInProgress.Code
 		}
-		if logGroup == 0 || logGroup != offset.logGroup {
+		isServed := logGroup == offset.logGroup
+		if logGroup == 0 {
+			offsets[key], isServed = deleted.resolveOffset(key, offset)
+		}
+		if !isServed {
 			delete(offsets, key)
 		}
 	}

@@ -23,8 +23,6 @@ const (
 	// logGroupTag is a tagged field, unknown to Kafka, with the log group that an offset refers to, or the lowest
 	// checkedGroupEnd of a consumer group's members.
 	logGroupTag = 10_000
-	// lackingOffsetsTag is an empty tagged field of a consumer group in which some member has mayLackOffsets.
-	lackingOffsetsTag = 10_002
 )
 
 var errBadRecord = errors.New("unreadable record in the offsets topic")
@@ -72,9 +70,6 @@ func (g *group) storeState(finish func(code int16)) {
 	checkedGroupEnd := g.partition.node.GetCatalog().NextGroup
 	for _, m := range g.listMembers() {
 		checkedGroupEnd = min(checkedGroupEnd, m.checkedGroupEnd)
-		if m.mayLackOffsets {
-			value.UnknownTags.Set(lackingOffsetsTag, nil)
-		}
 		value.Members = append(value.Members, kmsg.GroupMetadataValueMember{
 			MemberID: m.id, InstanceID: m.instanceID, ClientID: m.client.ID, ClientHost: m.client.Host,
 			RebalanceTimeoutMillis: int32(m.rebalanceTimeout.Milliseconds()), SessionTimeoutMillis: int32(m.sessionTimeout.Milliseconds()),
@@ -177,8 +172,6 @@ func (p *offsetsPartition) replayGroup(record *batch.Record) error {
 		return err
 	}
 	g.state, g.protocol, g.leaderID = stateStable, *value.Protocol, *value.Leader
-	mayLackOffsets := false
-	value.UnknownTags.Each(func(tag uint32, _ []byte) { mayLackOffsets = mayLackOffsets || tag == lackingOffsetsTag })
 	for _, stored := range value.Members {
 		m := &member{
 			id: stored.MemberID, instanceID: stored.InstanceID, client: Client{ID: stored.ClientID, Host: stored.ClientHost},
@@ -190,7 +183,6 @@ func (p *offsetsPartition) replayGroup(record *batch.Record) error {
 		if m.checkedGroupEnd == 0 { // Release 0.4.0 stored only the time of the assignment.
 			m.checkedGroupEnd = cmp.Or(g.findFirstSuccessor(m, 0, value.CurrentStateTimestamp), p.node.GetCatalog().NextGroup)
 		}
-		m.mayLackOffsets = mayLackOffsets && g.holdsDeletedTopic(m)
 		g.putMember(m)
 	}
 	if g.shouldEvictSubscriptions() {

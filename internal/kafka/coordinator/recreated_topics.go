@@ -14,8 +14,8 @@ import (
 
 // A consumer identifies a partition by its topic's name. If it still holds a partition of a deleted topic when that name
 // is used again, it would read the successor from its old position, and commit that position. An undeleted topic counts
-// as a successor only if another topic has had its name meanwhile, or for a consumer that may have found no committed
-// offset while it was deleted. Other consumers have valid positions, which they would lose with their membership.
+// as a successor only if another topic has had its name meanwhile. Otherwise its consumers have valid positions, which
+// they would lose with their membership.
 
 // removeMemberOfDeletedTopic ends the membership of such a consumer, which then discards its positions and joins again.
 // It precedes each heartbeat and commit, but no JoinGroup or SyncGroup: kafka-python keeps its positions if those fail. g may be nil.
@@ -61,25 +61,10 @@ func (m *member) isDeletedSinceCheck(catalog *controller.Catalog, name string) b
 	return topic == nil || topic.GetPublicationGroup() >= m.checkedGroupEnd
 }
 
-func (g *group) holdsDeletedTopic(m *member) bool {
-	catalog := g.partition.node.GetCatalog()
-	return slices.ContainsFunc(g.listHeldTopics(m), func(held kmsg.ConsumerMemberAssignmentTopic) bool {
-		return m.isDeletedSinceCheck(catalog, held.Topic)
-	})
-}
-
-// replaceAssignment gives m an assignment, for whose new partitions it will ask for the committed offsets.
 func (g *group) replaceAssignment(m *member, encoded []byte) {
-	isChecked := g.checkHeldTopics(m)
+	g.checkHeldTopics(m)
 	g.noteUnreleasedTopics(m)
 	m.assignment = bytes.Clone(encoded)
-	m.mayLackOffsets = m.mayLackOffsets && (!isChecked || g.holdsDeletedTopic(m))
-	var assignment kmsg.ConsumerMemberAssignment
-	if catalog := g.partition.node.GetCatalog(); isChecked && g.protocolType == consumerProtocolType && assignment.ReadFrom(encoded) == nil {
-		for _, assigned := range assignment.Topics {
-			m.mayLackOffsets = m.mayLackOffsets || m.isDeletedSinceCheck(catalog, assigned.Topic)
-		}
-	}
 }
 
 // noteUnreleasedTopics precedes each new assignment. kafka-python may never apply that, and keep its positions. It sends
@@ -106,11 +91,7 @@ func (g *group) findFirstSuccessor(m *member, minGroup ids.Group, sinceMillis in
 		if topic == nil || catalog.GetNameReleaseTime(held.Topic) <= sinceMillis {
 			continue
 		}
-		publication := topic.GetFirstPublicationGroup()
-		if m.mayLackOffsets {
-			publication = topic.GetPublicationGroup()
-		}
-		if publication >= minGroup && (first == 0 || publication < first) {
+		if publication := topic.GetFirstPublicationGroup(); publication >= minGroup && (first == 0 || publication < first) {
 			first = publication
 		}
 	}

@@ -108,9 +108,6 @@ func (g *group) hasUnassignedLastPartition() bool {
 }
 
 func (g *group) sendAssignment(m *member) {
-	if m.syncResponses != nil {
-		g.noteAwaitedOffsets(m)
-	}
 	m.answerSync(&kmsg.SyncGroupResponse{ProtocolType: new(g.protocolType), Protocol: new(g.protocol), MemberAssignment: m.assignment})
 }
 
@@ -128,7 +125,6 @@ func (g *group) storeAssignment(assignments []kmsg.SyncGroupRequestGroupAssignme
 			return
 		}
 		g.setState(stateStable)
-		g.pruneAwaitedOffsets()
 		for _, m := range g.members {
 			g.sendAssignment(m)
 		}
