@@ -139,6 +139,20 @@ func TestLatestRecordNeedsAConfirmedPartitionCount(t *testing.T) {
 
 func TestLatestRecordIsNoValueThatARecordInAnUnrelatedPartitionHasReplaced(t *testing.T) {
 	_, server := startScriptedLog(t, Limits{KeyIndexBytes: 16 << 20})
+	appendValue := func(query, value string) {
+		time.Sleep(2 * time.Millisecond) // The record gets a later timestamp.
+		server.sendPost("/v1/topics/fleet/records?key=copied"+query, value).requireOK()
+	}
+	appendValue("&partition=7", "copied")
+	appendValue("", "current")
+	require.Contains(t, server.sendGet("/v1/topics/fleet/latest?key=copied").requireOK(), `"value":"current"`)
+	appendValue("&partition=8", "latest")
+	server.sendGet("/v1/topics/fleet/latest?key=copied").requireError(errAmbiguousKey, "partition 8")
+}
+
+// A request that names the partitioner reads only where that puts the key.
+func TestLatestRecordUnderANamedPartitionerIsNoValueThatWasReplacedElsewhere(t *testing.T) {
+	_, server := startScriptedLog(t, Limits{KeyIndexBytes: 16 << 20})
 	server.sendPost("/v1/topics/fleet/records?key=copied", "replaced").requireOK()
 	server.sendPost("/v1/topics/fleet/records?key=copied&partition=7", "latest").requireOK()
 	var err error
@@ -146,4 +160,19 @@ func TestLatestRecordIsNoValueThatARecordInAnUnrelatedPartitionHasReplaced(t *te
 		err = errors.New("the lookup returns the replaced value")
 	}
 	expectedtest.RequireFailure(t, err, "returns the replaced value")
+}
+
+func TestFullIndexOfAnUnrelatedPartitionFailsNoLookup(t *testing.T) {
+	cluster := newFakeCluster(t)
+	cluster.Execute(controller.Command{FinalizeUpgrade: new(version.Cluster5)})
+	groupCount := len(cluster.GetCatalog().Topics["fleet"].Groups)
+	leader := cluster.startServer(1, Config{Limits: Limits{KeyIndexBytes: int64(groupCount)*keyIndexOverheadBytes + 2*indexedKeyBytes}})
+	follower := cluster.startServer(2, Config{})
+	leader.sendPost("/v1/topics/fleet/records?key=copied", "value").requireOK()
+	follower.sendGet("/v1/topics/fleet/latest?key=copied").requireOK()
+	for _, key := range []string{"a", "b", "c"} {
+		leader.sendPost("/v1/topics/fleet/records?partition=7&key="+key, "value").requireOK()
+	}
+	follower.sendGet("/v1/topics/fleet/latest?key=copied&partition=7").requireError(errOverloaded, "memory-limit")
+	follower.sendGet("/v1/topics/fleet/latest?key=copied").requireOK()
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -110,7 +111,14 @@ func (c *cursor) searchPartitions(ctx context.Context, topic *controller.Topic, 
 		}
 		candidates = append(candidates, keyCandidate{index, found.keyState})
 	}
-	switch indexes := listNewestPartitions(placements, candidates); {
+	indexes := listNewestPartitions(placements, candidates)
+	if len(indexes) == 1 && partitioner == anyPartitioner && len(candidates) < len(topic.Groups) {
+		newest := candidates[slices.IndexFunc(candidates, func(candidate keyCandidate) bool { return candidate.index == indexes[0] })]
+		if failure := c.checkUnmappedPartitions(ctx, topic, key, candidates, newest); failure != nil {
+			return latestRecord{}, failure
+		}
+	}
+	switch {
 	case len(indexes) == 0:
 		return c.scanPartitions(ctx, topic, key, candidates)
 	case len(indexes) > 1:

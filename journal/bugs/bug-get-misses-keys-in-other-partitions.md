@@ -18,7 +18,10 @@ Fixing only the copy would leave producers that choose their partition.
 **Cost.** A lookup of an absent key builds an index for every partition, and needs all of them, unless it gives the partition. A moved key that was last written before the earlier partition's latest purge or expiry gets 409:
 the log no longer tells that history from one with a late tombstone.
 
-**Open.** A record where the partitioner puts the key is still the answer, even if a producer has written a newer one to an unrelated partition. Finding that would make every lookup read all partitions, and offsets would not order the two.
-`TestLatestRecordIsNoValueThatARecordInAnUnrelatedPartitionHasReplaced` is the expected failure.
+**A newer record in an unrelated partition** was still ignored if the key had one where a partitioner puts it. A request that names no partitioner now asks all other partitions too, and gets 409 if one has a record that is not older.
+That costs one index lookup per partition, and at first their indexes. An offline partition or a full index is left out: otherwise one of them would fail the lookups of every key, which worked before.
 
-**Test.** `TestLatestRecordIsFoundInAPartitionThatNoPartitionerSelects`, `TestGetRefusesAValueThatAPurgedTombstoneInAnEarlierPartitionMayHaveReplaced` and `TestRemovalTimesBoundEachRemovedRecord`.
+**Open.** Those two, and a request that names the partitioner, which is the only cheap lookup in a large topic. Keeping it cheap would need each partition's leader to hash every appended key, and to publish a mark before it acknowledges a misplaced one.
+`TestLatestRecordUnderANamedPartitionerIsNoValueThatWasReplacedElsewhere` is the expected failure.
+
+**Test.** `TestLatestRecordIsNoValueThatARecordInAnUnrelatedPartitionHasReplaced`, `TestFullIndexOfAnUnrelatedPartitionFailsNoLookup`, `TestLatestRecordIsFoundInAPartitionThatNoPartitionerSelects`, `TestGetRefusesAValueThatAPurgedTombstoneInAnEarlierPartitionMayHaveReplaced` and `TestRemovalTimesBoundEachRemovedRecord`.
