@@ -11,7 +11,6 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/auth"
-	"pacelog/internal/expectedtest"
 	"pacelog/test/testcluster"
 )
 
@@ -82,12 +81,9 @@ func TestConsumeFindsAKeyInTheCopyOfAGrownTopic(t *testing.T) {
 	require.Equal(t, "old\n", c.MustRun("", "consume", "copy", "--key", "truck-1"))
 	require.Empty(t, c.MustRun("", "consume", "copy", "--key", "truck-2"))
 
-	// Known issue: a match in the key's current partition ends the search.
 	c.MustRun("new\n", "produce", "copy", "--key", "truck-1")
-	require.Equal(t, "old\nnew\n", c.MustRun("", "consume", "copy", "--key", "truck-1", "--all-groups"))
-	var err error
-	if output := c.MustRun("", "consume", "copy", "--key", "truck-1"); !strings.Contains(output, "old\n") {
-		err = fmt.Errorf("the output %q lacks the record from before the growth", output)
+	for _, flags := range [][]string{nil, {"--all-groups"}, {"--from", "0"}, {"--follow", "--count", "2"}} {
+		require.Equal(t, "old\nnew\n", c.MustRun("", append([]string{"consume", "copy", "--key", "truck-1"}, flags...)...), flags)
 	}
-	expectedtest.RequireFailure(t, err, "lacks the record from before the growth")
+	require.Equal(t, "new\n", c.MustRun("", "consume", "copy", "--key", "truck-1", "--mapped-groups"))
 }

@@ -47,6 +47,7 @@ type consumeOptions struct {
 	maxCount      uint64
 	isJSON        bool
 	isEveryGroup  bool
+	isMappedOnly  bool
 	isUncommitted bool
 }
 
@@ -73,8 +74,8 @@ null for a timestamp outside the years 0 to 9999. A key or value that is not UTF
 or value_base64. Use it for values that may contain line breaks, and with 'produce --format records' to copy a topic.
 
 --key, --since and --until filter on the server, through --server. Times are the records' timestamps, in any
-order. --key reads the partitions that the key maps to, also from before the topic gained partitions. If those
-have no match, it reads the others too, unless --from or --follow is given.`,
+order. --key searches every partition, last those that the key maps to or has mapped to, and --follow then
+watches only the latter. On a large topic, --mapped-groups saves the search of the others.`,
 		Example: `  pacelog consume events
   pacelog consume telemetry --from end --follow --json
   pacelog consume telemetry --group 3 --from 1200 --count 10
@@ -92,9 +93,10 @@ have no match, it reads the others too, unless --from or --follow is given.`,
 	flags.String("key", "", "print only records with this `key`")
 	flags.String("since", "", "print only records from this `time` on: an age such as 15m, or an RFC 3339 time")
 	flags.String("until", "", "print only records before this `time`")
-	flags.BoolVar(&options.isEveryGroup, "all-groups", false, "search every partition for --key")
+	flags.BoolVar(&options.isEveryGroup, "all-groups", false, "with --key and --follow, watch every partition")
+	flags.BoolVar(&options.isMappedOnly, "mapped-groups", false, "read only the partitions that --key maps to")
 	flags.BoolVar(&options.isUncommitted, "uncommitted", false, "also print the records of open and aborted transactions")
-	command.MarkFlagsMutuallyExclusive("group", "all-groups")
+	command.MarkFlagsMutuallyExclusive("group", "all-groups", "mapped-groups")
 	connection := addKafkaFlags(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {

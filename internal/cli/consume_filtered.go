@@ -59,11 +59,12 @@ func buildFilterQuery(flags *pflag.FlagSet) (url.Values, error) {
 // filteredConsumer reads through the HTTP API, because the Kafka protocol cannot filter.
 type filteredConsumer struct {
 	consumer
-	server    *api.Client
-	topicName string
-	topicID   string // of the first response that had one
-	filter    url.Values
-	keyBounds sync.Map // by group; see getKeyBound
+	server      *api.Client
+	topicName   string
+	topicID     string // of the first response that had one
+	filter      url.Values
+	keyBounds   sync.Map // by group; see getKeyBound
+	unmappedErr error    // of searchUnmappedGroups
 }
 
 func consumeFiltered(command *cobra.Command, connection *connectionFlags, topic string, options consumeOptions, filter url.Values) error {
@@ -88,7 +89,7 @@ func consumeFiltered(command *cobra.Command, connection *connectionFlags, topic 
 	}}
 	err = c.readGroups(command.Context())
 	if err == nil || errors.Is(err, errCountReached) || options.isFollowing && command.Context().Err() != nil {
-		return errors.Join(c.output.Flush(), c.checkCompleteness())
+		return errors.Join(c.output.Flush(), c.checkCompleteness(), c.unmappedErr)
 	}
 	return err
 }
@@ -107,12 +108,16 @@ func (c *filteredConsumer) readGroups(ctx context.Context) error {
 	if err := c.visitGroups(ctx, groups, c.findRange); err != nil {
 		return err
 	}
+	// The key's own groups are printed even if an unrelated one is unavailable.
+	if c.unmappedErr = c.searchUnmappedGroups(ctx); errors.Is(c.unmappedErr, errCountReached) || ctx.Err() != nil {
+		err, c.unmappedErr = c.unmappedErr, nil
+		return cmp.Or(err, ctx.Err())
+	} else if c.unmappedErr != nil && c.options.isFollowing {
+		fmt.Fprintf(c.warnings, "warning: %v\n", c.unmappedErr)
+	}
 	for {
-		if err := c.visitGroups(ctx, groups, c.readGroup); err != nil {
+		if err := c.visitGroups(ctx, groups, c.readGroup); err != nil || !c.options.isFollowing {
 			return err
-		}
-		if !c.options.isFollowing {
-			return c.searchUnmappedGroups(ctx)
 		}
 		if !retry.Sleep(ctx, fetchMaxWait) {
 			return nil
@@ -123,22 +128,28 @@ func (c *filteredConsumer) readGroups(ctx context.Context) error {
 	}
 }
 
-// searchUnmappedGroups reads the remaining groups if those that the key maps to have no match. A copy of a grown topic
-// keeps each record's group, but not the earlier group counts that explain it.
+// searchUnmappedGroups reads the groups that the key does not map to, once. A copy of a grown topic keeps each record's
+// group, but not the earlier group counts that explain it. Those records are the older ones, so they are printed first.
 func (c *filteredConsumer) searchUnmappedGroups(ctx context.Context) error {
-	if !c.selectsGroupsByKey() || c.printedCount > 0 || c.options.from != "start" {
+	if !c.selectsGroupsByKey() || c.options.isMappedOnly || c.options.from == "end" {
 		return nil
 	}
-	c.options.isEveryGroup = true
-	groups, err := c.listGroups(ctx)
+	groups, err := c.fetchGroups(ctx, nil)
 	if groups = slices.DeleteFunc(groups, func(group int32) bool { return c.ranges[group] != nil }); len(groups) == 0 {
 		return err
 	}
-	fmt.Fprintf(c.warnings, "They have no match. Reading the other %s.\n", formatCount(len(groups), "group"))
-	if err := c.visitGroups(ctx, groups, c.findRange); err != nil {
-		return err
-	}
-	return c.visitGroups(ctx, groups, c.readGroup)
+	fmt.Fprintf(c.warnings, "Searching the other %s first; --mapped-groups omits that.\n", formatCount(len(groups), "group"))
+	minOffset, _ := strconv.ParseInt(c.options.from, 10, 64) // 0 for "start"; it need not lie within these groups
+	return c.visitGroups(ctx, groups, func(ctx context.Context, group int32) error {
+		if err := c.findRangeFrom(ctx, group, "start"); err != nil {
+			return err
+		}
+		remaining := c.ranges[group]
+		if remaining.next = max(remaining.next, min(minOffset, remaining.end)); minOffset >= remaining.end {
+			return nil
+		}
+		return c.readGroup(ctx, group)
+	})
 }
 
 func (c *filteredConsumer) visitGroups(ctx context.Context, groups []int32, visit func(context.Context, int32) error) error {
@@ -167,7 +178,11 @@ func (c *filteredConsumer) getReadEnd(page *api.RecordPage) int64 {
 
 // findRange starts a group's range at --from, or after the first records if they do not match.
 func (c *filteredConsumer) findRange(ctx context.Context, group int32) error {
-	page, err := c.readPage(ctx, group, url.Values{"offset": {c.options.from}, "max_bytes": {"1"}})
+	return c.findRangeFrom(ctx, group, c.options.from)
+}
+
+func (c *filteredConsumer) findRangeFrom(ctx context.Context, group int32, from string) error {
+	page, err := c.readPage(ctx, group, url.Values{"offset": {from}, "max_bytes": {"1"}})
 	if err != nil {
 		return err
 	}
@@ -182,7 +197,7 @@ func (c *filteredConsumer) selectsGroupsByKey() bool {
 	return c.filter.Get("key") != "" && !c.options.isEveryGroup && len(c.options.groups) == 0 // librdkafka spreads an empty key
 }
 
-func (c *filteredConsumer) listGroups(ctx context.Context) (groups []int32, err error) {
+func (c *filteredConsumer) listGroups(ctx context.Context) ([]int32, error) {
 	if len(c.options.groups) > 0 {
 		return slices.Compact(slices.Sorted(slices.Values(c.options.groups))), nil
 	}
@@ -190,6 +205,11 @@ func (c *filteredConsumer) listGroups(ctx context.Context) (groups []int32, err 
 	if c.selectsGroupsByKey() {
 		query = url.Values{"key": c.filter["key"]}
 	}
+	return c.fetchGroups(ctx, query)
+}
+
+// fetchGroups returns the groups that the key of query maps to, or for a nil query all.
+func (c *filteredConsumer) fetchGroups(ctx context.Context, query url.Values) (groups []int32, err error) {
 	topic, err := retryTransient(ctx, c.timeout, func() (*api.TopicPartitions, error) {
 		return c.server.GetTopicPartitions(ctx, c.topicName, query)
 	})
@@ -206,9 +226,11 @@ func (c *filteredConsumer) listGroups(ctx context.Context) (groups []int32, err 
 		return groups, nil
 	case len(topic.KeyPartitions) == 0:
 		return nil, errors.New("--server runs a release that cannot filter records")
-	case len(c.ranges) == 0:
-		fmt.Fprintf(c.warnings, "Reading the groups that the key maps to (%s). If producers chose others, add --all-groups.\n",
+	case len(c.ranges) == 0 && c.options.isFollowing:
+		fmt.Fprintf(c.warnings, "Following the groups that the key maps to (%s). If producers choose others, add --all-groups.\n",
 			formatList(topic.KeyPartitions))
+	case len(c.ranges) == 0:
+		fmt.Fprintf(c.warnings, "Reading the groups that the key maps to (%s).\n", formatList(topic.KeyPartitions))
 	}
 	return topic.KeyPartitions, nil
 }

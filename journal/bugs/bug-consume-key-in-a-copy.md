@@ -6,11 +6,13 @@
 
 **Cause:** The copy keeps each record's partition, but not the earlier partition counts from which the key's partitions are computed.
 
-**Fix:** Partial. If the key's partitions have no match, the command reads the others, as `get` does. A key that also has records in its current partition, and a read with
-`--from` or `--follow`, still need `--all-groups`, which the command says on every run.
+**Fix:** The command searches all other partitions once, and then reads or follows those that the key maps to. In a copy, that is the order of the records.
+If an unrelated partition is unavailable, the key's own are still printed, and the exit code is 1.
 
-**Rejected:** Always reading every partition multiplies the cost of each query, and fails it for an unrelated partition.
+**Failed attempt:** The first fix read the others only if the key's partitions had no match, and not with `--from` or `--follow`. A key with records from before and after the growth still lost the former.
 
-**Cost:** A query without a match reads the whole topic.
+**Rejected:** The partitions of the key under every smaller count are about half of all. Following all partitions would poll each four times a second for the sake of records that a copy no longer gets; `--all-groups` does that.
+
+**Cost:** The server scans the whole topic, which takes as many times longer as it has partitions. `--mapped-groups` is the earlier, fast behaviour.
 
 **Test:** `TestConsumeFindsAKeyInTheCopyOfAGrownTopic`.
