@@ -15,7 +15,7 @@ func closeClientOutput(t *testing.T, h *harness, c *client) {
 	require.Eventually(t, func() bool { return hasClosedClient(h.server) }, testTimeout, pollInterval)
 }
 
-func TestCommitBehindAnotherRequestOfAClosedConnectionIsStored(t *testing.T) {
+func TestCommitBehindAnotherRequestOfAClosedConnectionYieldsOnlyToALaterCommit(t *testing.T) {
 	for _, hasLaterCommit := range []bool{false, true} {
 		gates, gate := make(chan chan struct{}, 1), make(chan struct{})
 		h := startHarness(t, func(n *fakeNode, config *Config) { config.Node = delayedConfirmationNode{n, gates} })
@@ -27,13 +27,15 @@ func TestCommitBehindAnotherRequestOfAClosedConnectionIsStored(t *testing.T) {
 		other.send(other.newCommit(2))
 		require.Eventually(t, func() bool { return len(gates) == 0 }, testTimeout, pollInterval)
 		closeClientOutput(t, h, other.client)
-		if hasLaterCommit {
+		expectedOffset := int64(2)
+		if waitForArrivalTolerance(t); hasLaterCommit {
+			expectedOffset = 4
 			requireCode(t, nil, c.commit(4))
 		}
 		close(gate)
 		receive[kmsg.Response](other.client, metadata)
 		other.finishCommit()
-		c.requireOffset(2)
+		c.requireOffset(expectedOffset)
 	}
 }
 

@@ -83,8 +83,11 @@ type connection struct {
 	sessionMemory memory.Reservation
 	fetchSession  fetchSession
 	fetchTurn     fetchTurn
-	// transactionalProduceTime is transactions.EndRequest.ProduceTime.
+	// transactionalProduceTime is when the connection last carried a transactional batch.
 	transactionalProduceTime time.Duration
+	lastOpenCommitTime       time.Duration // see getCommitArrival
+	coordinatorUse           atomic.Pointer[coordinatorUse]
+	settledTime              atomic.Int64 // by the loop's clock; see settleFormerCoordinators
 	// uploadMemory is the reservation that is receiving a request of uploadBytes, or nil.
 	uploadMemory *memory.Reservation
 	uploadBytes  int
@@ -302,6 +305,7 @@ func (c *connection) serveRequest() error {
 		return err
 	}
 	c.socket.ChargeTurn(requestTurnBytes)
+	c.noteRequest()
 	if err := c.closeIfRevoked(); err != nil {
 		if reserved != nil {
 			reserved.Release()

@@ -102,7 +102,9 @@ func (c *call) handleOffsetCommit(request *kmsg.OffsetCommitRequest) *kmsg.Offse
 	if request.Generation < 0 && c.hasLostMembership(request.Group) {
 		checkTopic = c.refuseReusedNames(checkTopic)
 	}
-	response := c.server.coordinator.CommitOffsets(c.ctx, request, c.getGroupClient(), checkTopic)
+	client := c.getGroupClient()
+	client.CommitArrival = c.getCommitArrival()
+	response := c.server.coordinator.CommitOffsets(c.ctx, request, client, checkTopic)
 	for _, topic := range response.Topics {
 		if request.Generation >= 0 && len(topic.Partitions) > 0 {
 			c.noteMemberCode(request.Group, topic.Partitions[0].ErrorCode)

@@ -49,11 +49,12 @@ func TestPipelinedCommitsOfAClosedConnectionAreStored(t *testing.T) {
 	c.requireOffset(3)
 }
 
-func TestPipelinedCommitsOfAClosedConnectionAreStoredAfterAnotherConnectionsCommit(t *testing.T) {
+func TestPipelinedCommitsOfAClosedConnectionDoNotReplaceALaterCommit(t *testing.T) {
 	c, finishCommits := abandonPipelinedCommits(t, testGroup)
+	waitForArrivalTolerance(t)
 	requireCode(t, nil, c.commit(4))
 	finishCommits()
-	c.requireOffset(3)
+	c.requireOffset(4)
 	requireCode(t, nil, c.commit(2))
 	c.requireOffset(2)
 }
@@ -88,4 +89,27 @@ func TestPipelinedCommitsOfAClosedConnectionIgnoreTheDeletionOfAnotherOffset(t *
 	deletePartitionOffset(t, c, 1)
 	finishCommits()
 	c.requireOffset(3)
+}
+
+// The first commit is read long after the second has arrived, and the connection is closed between the two reads.
+func TestAbandonedCommitReplacesTheEarlierOneOfItsOwnConnection(t *testing.T) {
+	gates, metadataGate, commitGate := make(chan chan struct{}, 2), make(chan struct{}), make(chan struct{})
+	h := startHarness(t, func(n *fakeNode, config *Config) { config.Node = delayedConfirmationNode{n, gates} })
+	reader, c := h.newConsumer(), h.newConsumer()
+	requireCode(t, nil, reader.commit(1))
+	gates <- metadataGate
+	gates <- commitGate
+	metadata := newMetadata(12, testTopic)
+	c.send(metadata)
+	c.send(c.newCommit(2))
+	c.send(c.newCommit(3))
+	waitForArrivalTolerance(t)
+	close(metadataGate)
+	require.Eventually(t, func() bool { return len(gates) == 0 }, testTimeout, pollInterval)
+	closeClientOutput(t, h, c.client)
+	close(commitGate)
+	receive[kmsg.Response](c.client, metadata)
+	requireCode(t, nil, c.finishCommit())
+	requireCode(t, nil, c.finishCommit())
+	reader.requireOffset(3)
 }

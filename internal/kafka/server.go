@@ -236,6 +236,7 @@ func (s *Server) superviseConnections() {
 			}
 			s.promptMetadataRefreshes()
 			s.sampleClientLosses(connections)
+			s.settleFormerCoordinators(connections)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"net"
+	"time"
 
 	"pacelog/internal/loop"
 )
@@ -16,3 +17,5 @@ func isHandshakeAbandoned(*net.TCPConn) bool { return false }
 
 // getSegmentCounters knows none, because macOS has no TCP_INFO.
 func getSegmentCounters(*loop.Socket) (segmentCounters, bool) { return segmentCounters{}, false }
+
+func getInputIdleDuration(*loop.Socket) time.Duration { return 0 }

@@ -3,6 +3,7 @@ package kafka
 import (
 	"encoding/binary"
 	"net"
+	"time"
 	"unsafe"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -64,4 +65,14 @@ func getSegmentCounters(socket *loop.Socket) (counters segmentCounters, isKnown 
 		}
 	})
 	return counters, isKnown
+}
+
+// getInputIdleDuration returns for how long socket has received no data, or 0 if that is unknown. A close is no data.
+func getInputIdleDuration(socket *loop.Socket) (duration time.Duration) {
+	_ = socket.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			duration = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	})
+	return duration
 }

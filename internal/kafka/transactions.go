@@ -151,6 +151,7 @@ func (c *call) initTransactionalProducer(request *kmsg.InitProducerIDRequest) (t
 	if err := c.checkTransactionalID(auth.Produce, *request.TransactionalID); err != nil {
 		return transactions.NoProducer, err
 	}
+	c.noteCoordinatorUse(*request.TransactionalID)
 	init := transactions.InitRequest{
 		ID: *request.TransactionalID, Expected: transactions.NoProducer, Owner: c.principal.Owner, Permit: c.permit,
 		Timeout: time.Duration(request.TransactionTimeoutMillis) * time.Millisecond,
@@ -168,6 +169,7 @@ func (c *call) initTransactionalProducer(request *kmsg.InitProducerIDRequest) (t
 }
 
 func (c *call) addGroups(transactionalID string, producer transactions.Producer, groups []ids.Group) error {
+	c.noteCoordinatorUse(transactionalID)
 	add := transactions.AddRequest{ID: transactionalID, Producer: producer, Groups: groups, ConnectionTime: c.versions.openTime, Permit: c.permit}
 	_, err := awaitResult(c.ctx, func(done func(struct{}, error)) {
 		c.server.node.GetTransactions().AddGroups(add, func(err error) { done(struct{}{}, err) })
@@ -234,10 +236,11 @@ func (c *call) handleEndTxn(request *kmsg.EndTxnRequest) error {
 	end := transactions.EndRequest{
 		ID: request.TransactionalID, Producer: transactions.Producer{ID: request.ProducerID, Epoch: request.ProducerEpoch},
 		IsCommit: request.Commit, BumpsEpoch: c.version >= minBumpingEndTxnVersion, ConnectionTime: c.versions.openTime, Permit: c.permit,
-		MayBeUnrepeatable: c.hasTrait(mayNotRepeatEndTxn), ProduceTime: c.transactionalProduceTime,
+		MayBeUnrepeatable: c.hasTrait(mayNotRepeatEndTxn), ProduceTime: c.getLiveTime(),
 	}
 	next, err := transactions.NoProducer, c.checkTransactionalID(auth.Produce, end.ID)
 	if err == nil {
+		c.noteCoordinatorUse(end.ID)
 		next, err = awaitResult(c.ctx, func(done func(transactions.Producer, error)) {
 			c.server.node.GetTransactions().EndTransaction(end, done)
 		})

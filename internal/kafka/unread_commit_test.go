@@ -1,21 +1,19 @@
 package kafka
 
 import (
-	"fmt"
 	"net"
+	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"pacelog/internal/expectedtest"
 )
 
-// runUnreadCommit commits offset 2 on a connection that closes, and then offset 4 on the returned one. A listener that is
-// served late keeps the first commit and its close in the kernel, as a pause of the process does.
-func runUnreadCommit(t *testing.T) *consumer {
+// A listener that is served late keeps the first commit and its close in the kernel, as a pause of the process does.
+func TestUnreadCommitOfAClosedConnectionDoesNotReplaceALaterCommit(t *testing.T) {
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait) // runs after the harness has closed the server
 	h := startHarness(t)
@@ -29,24 +27,20 @@ func runUnreadCommit(t *testing.T) *consumer {
 	closed := &consumer{client: newClient(t, conn), generation: -1}
 	closed.send(closed.newCommit(2))
 	require.NoError(t, conn.(*net.TCPConn).CloseWrite())
+	waitForArrivalTolerance(t)
 	requireCode(t, nil, c.commit(4))
 
 	serving.Go(func() { _ = h.server.Serve(listener) }) // finishCommit reports a failure
 	requireCode(t, nil, closed.finishCommit())
-	return c
+	c.requireOffset(4)
 }
 
-func TestUnreadCommitOfAClosedConnectionIsStoredWhenItIsRead(t *testing.T) {
-	runUnreadCommit(t).requireOffset(2)
-}
-
-// Unlike a commit that the network delays, this one has reached the node's host before the later one.
-func TestUnreadCommitOfAClosedConnectionDoesNotReplaceALaterCommit(t *testing.T) {
-	var err error
-	if offset := runUnreadCommit(t).fetchOffset().Offset; offset != 4 {
-		err = fmt.Errorf("offset %d has replaced the acknowledged offset 4", offset)
+// waitForArrivalTolerance returns once the server can tell that the requests sent so far precede the next request.
+func waitForArrivalTolerance(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports when a socket last received data")
 	}
-	expectedtest.RequireFailure(t, err, "offset 2 has replaced")
+	time.Sleep(4 * arrivalTimeTolerance)
 }
 
 // runWithBlockedLoop keeps the server from reading its sockets during action.

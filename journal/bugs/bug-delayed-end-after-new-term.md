@@ -16,11 +16,18 @@ That is needless in two cases, which are exempt: the connection has carried a re
 A connection without a name is now closed only if it was open during an earlier term of this process, as in the symptom, and has carried no transactional batch since.
 The first version lacked that last condition, and failed KafkaJS at every second failover to a node.
 
+That still failed KafkaJS when its coordinator returned to a node at which it produces nothing, as with a single partition (3 of 3 producers). The two histories have the same requests,
+but the node need not wait for them. One to two seconds after its term ends, it closes each idle connection that such a producer has used, which discards a delayed EndTxn, and KafkaJS reconnects when it next needs the node.
+A connection that delivers a request in that time is not stalled, and counts as if it had carried a batch (`kafka/former_coordinator.go`). All three producers then committed.
+
+Remembering each ID's state from the previous term was rejected: it decides nothing if a transaction was open at its end, which is the usual case. Trusting any request since that term was too: it may have been delayed with the EndTxn.
+
 | Left for clients without a name | Why |
 |---|---|
-| A KafkaJS commit fails if its coordinator moves, within a transaction, to a node to which the client has stayed connected since that node's previous term without producing there. The transaction times out | The node sees the same requests as in the symptom |
+| A KafkaJS commit fails if its coordinator moves away and back within two seconds, and it has produced nothing there since. The transaction times out | The node sees the same requests as in the symptom |
+| It also fails if the coordinator moves while the EndTxn is in flight, or is held by a backup | KafkaJS does not repeat it after `NOT_COORDINATOR`, with Kafka either |
 | A client that repeats EndTxn is unprotected if it sent the first one to a node that was not yet its coordinator, and that request is delayed until the node is | The node sees the same requests as from KafkaJS |
 
 **Cost.** At most one reconnection for a producer whose transaction spans a change of its coordinator.
 
-**Test.** `TestEndTxnThatIsDelayedIntoALaterTermLeavesTheNextTransaction`, `TestUnrepeatableEndTxnCommitsAtANewCoordinator`.
+**Test.** `TestEndTxnThatIsDelayedIntoALaterTermLeavesTheNextTransaction`, `TestUnrepeatableEndTxnCommitsAtANewCoordinator`, `TestEndOfACoordinatorsTermLeavesNoUnrepeatableClientOnARefusedConnection`, `TestConnectionThatDeliversARequestAfterACoordinatorsTermIsTrusted`.

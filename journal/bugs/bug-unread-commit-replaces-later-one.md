@@ -19,3 +19,18 @@ A client that closes only its output counts as having abandoned its commits. The
 
 **Tests.** `TestUnreadCommitOfAClosedConnectionDoesNotReplaceALaterCommit`, `TestUnreadCommitOfAClosedConnectionFollowsEarlierChanges`,
 `TestCloseBeforeTheRegistrationOfAnOffsetDeletionCancelsIt`.
+
+## The second fix
+
+The first was removed with [the waits for a close](../command-versions.md#offset-commits), because it also skipped an asynchronous commit that was sent *after* another consumer's, just before its consumer exited.
+The two were thought to look the same. They differ in when the bytes reached the host, and Linux keeps that for each socket (`tcpi_last_data_recv`, which a close does not change).
+
+A commit whose connection is closed when it is read now yields to a commit that was read from an open connection over 50 ms after its own arrival. Both were then outstanding at once, so either order is linearizable.
+It never yields to its own connection, and nothing waits (`kafka/commit_arrival.go`). The tolerance covers the kernel's coarse clock.
+
+**Cost.** One `poll` per commit, one `getsockopt` per abandoned one, and 8 bytes of memory per offset.
+
+**Left.** A commit that the network or a proxy still holds, one that has waited for under 50 ms, one that follows a deletion of its offset, and macOS.
+
+**Tests.** The first of those above, `TestPipelinedCommitsOfAClosedConnectionDoNotReplaceALaterCommit`, `TestCommitBehindAnotherRequestOfAClosedConnectionYieldsOnlyToALaterCommit` (both had demanded the older offset),
+and `TestAbandonedCommitReplacesTheEarlierOneOfItsOwnConnection`.

@@ -10,7 +10,6 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/node/transactions"
@@ -73,7 +72,8 @@ func TestUnrepeatableEndTxnCommitsAtANewCoordinator(t *testing.T) {
 				require.NoError(t, err)
 				return
 			}
-			expectedtest.RequireFailure(t, err, node.ErrOutdatedConnection.Error())
+			// The front end closes such a connection, or gives it a ProduceTime, within two seconds of the first move.
+			require.ErrorIs(t, err, node.ErrOutdatedConnection)
 			s.initClient(id, false) // aborts it
 		})
 	}

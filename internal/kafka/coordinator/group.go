@@ -37,6 +37,7 @@ type Client struct {
 	KeepsPositionsInRejoin bool
 	// ValidatesFetchedEpoch means that its consumer asks a partition's leader where the epoch of a fetched offset ends.
 	ValidatesFetchedEpoch bool
+	CommitArrival         CommitArrival // only of an OffsetCommit
 }
 
 // group is a consumer group. Its offsets partition's mutex guards it.

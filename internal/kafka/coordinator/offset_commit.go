@@ -41,6 +41,9 @@ func (c *Coordinator) commitOffsets(
 		topicCode := checkTopic(topic.Topic)
 		for index, partition := range topic.Partitions {
 			offset := committedOffset{offset: partition.Offset, leaderEpoch: partition.LeaderEpoch}
+			if !client.CommitArrival.IsAbandoned {
+				offset.awaitedCommitTime = client.CommitArrival.Time
+			}
 			if partition.Metadata != nil {
 				offset.metadata = *partition.Metadata
 			}
@@ -114,7 +117,11 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	isClockConfirmed := p.isClockConfirmed() // before the commits are dated
 	p.mutex.Unlock()
 	confirmation := p.confirmPartitions(ctx, requestedKeys)
-	if code := p.awaitPredecessors(ctx, write); code != 0 {
+	awaitTurn := p.awaitPredecessors
+	if client.CommitArrival.IsAbandoned {
+		awaitTurn = p.awaitEarlierWrites
+	}
+	if code := awaitTurn(ctx, write); code != 0 {
 		return code
 	}
 	p.mutex.Lock()
@@ -124,6 +131,12 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 		return kerr.NotCoordinator.Code // without offsets, every commit has its own code
 	}
 	g := p.ensureGroup(request.Group)
+	if client.CommitArrival.IsAbandoned {
+		if g.dropOvertakenOffsets(offsets, client.CommitArrival); len(offsets) == 0 {
+			p.mutex.Unlock()
+			return 0
+		}
+	}
 	addedBytes := 0
 	keys, records := slices.Collect(maps.Keys(offsets)), make([]batch.Record, len(offsets))
 	for index, key := range keys {

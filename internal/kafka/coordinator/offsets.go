@@ -3,6 +3,7 @@ package coordinator
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
@@ -25,6 +26,8 @@ type committedOffset struct {
 	commitMillis int64
 	logGroup     ids.Group
 	recordOffset int64 // in the offsets topic
+	// awaitedCommitTime is the latest CommitArrival.Time of a commit that was not abandoned. It is not stored.
+	awaitedCommitTime time.Duration
 }
 
 // isOrphaned reports that the offset's topic was deleted, even if another now has its name. It serves
@@ -61,7 +64,7 @@ func (g *group) setOffsetIfNewer(key topicPartition, offset committedOffset, rec
 
 func (g *group) setOffset(key topicPartition, offset committedOffset, recordOffset int64) {
 	offset = offset.evictLargeMetadata()
-	offset.recordOffset = recordOffset
+	offset.recordOffset, offset.awaitedCommitTime = recordOffset, max(offset.awaitedCommitTime, g.offsets[key].awaitedCommitTime)
 	g.addBytes(countOffsetBytes(key, offset) - g.getOffsetBytes(key))
 	g.offsets[key] = offset
 }

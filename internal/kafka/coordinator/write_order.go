@@ -2,8 +2,10 @@ package coordinator
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 )
@@ -118,4 +120,21 @@ func (p *offsetsPartition) awaitEarlierWrites(ctx context.Context, write *ordere
 		return kerr.NotCoordinator.Code
 	}
 	return 0
+}
+
+// CommitArrival orders an OffsetCommit among those of other connections.
+type CommitArrival struct {
+	// Time, by the loop's clock, is when the request was read, or with IsAbandoned when it had reached this host at the latest.
+	Time time.Duration
+	// IsAbandoned means that the client had closed the connection by the time the request was read.
+	IsAbandoned bool
+}
+
+// dropOvertakenOffsets removes the offsets of an abandoned commit that a commit with a waiting client has overtaken. They
+// count as stored just before that one. All earlier writes must have been applied.
+func (g *group) dropOvertakenOffsets(offsets map[topicPartition]committedOffset, arrival CommitArrival) {
+	maps.DeleteFunc(offsets, func(key topicPartition, offset committedOffset) bool {
+		stored := g.offsets[key]
+		return stored.logGroup == offset.logGroup && stored.awaitedCommitTime > max(arrival.Time, 0)
+	})
 }

@@ -224,7 +224,8 @@ type EndRequest struct {
 	// MayBeUnrepeatable means that the client may fail for good if its connection is closed. That connection then counts as
 	// given up only if the request may date from an earlier term of this process, the usual reason to send it the request.
 	MayBeUnrepeatable bool
-	// ProduceTime is when the connection last carried a transactional batch, or 0. A client awaits those before its EndTxn.
+	// ProduceTime is when the connection last carried a transactional batch, which a client awaits before its EndTxn, or was
+	// otherwise found not to be stalled. It may be 0.
 	ProduceTime time.Duration
 	Permit      appends.Permit // may be nil
 }
