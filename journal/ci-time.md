@@ -48,6 +48,15 @@ The race steps repeat the short tests on purpose, as another check.
 - **The steps that only compute, at `SCHED_IDLE` beside the cluster tests.** A whole run took 705 s on an otherwise idle machine, but `TestRollingRestartFailsNoAppend` failed: five of its six nodes
   reported overload, at a delay of 34 ms. The scheduling policy does not cover the disk, which the compilers share. Those steps now run first, which costs a few minutes.
 
+## Cluster tests after the other packages
+
+`short`, `long` and `race` each gave all their packages to one `go test`, so the cluster tests began beside the compilers and up to 31 other test binaries. `race` took
+5,157 CPU-seconds in 314 s, and the upgrade tests compiled four releases during `long`. With about five times more work than cores, `TestSafeToStopAndStatusFollowAFailure` waited three
+minutes for an overload to end, and a node of `TestRecoverFillsGapsFromQuarantinedData` missed its heartbeats during a recovery. Both answers were true of the host.
+
+Each of those steps now runs its packages with node processes last. The step `releases` compiles the old releases in the first stage, and `external` has a stage of its own.
+No test changed. The added time was not measured; the estimate is five minutes.
+
 ## Not measured
 
 All steps take about 15,000 CPU-seconds, which is 8 minutes of 32 cores. Two cores would need about two hours for that, unless a quiet machine spends much less. Each step's result has its CPU time.

@@ -34,10 +34,10 @@ func reissueCertificate(t *testing.T, cluster *testcluster.Cluster, directory st
 func TestStatusWarnsOfExpiringAndInvalidCertificates(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, UseTLS: true})
-	require.NotContains(t, cluster.MustRun("", "cluster", "status"), "certificate")
+	require.NotContains(t, cluster.MustRun("", "cluster", "status", "--wait", "2m"), "certificate")
 	waitForWarning := func(expected string) {
 		cluster.WaitUntil("the status says "+expected, func(context.Context) error {
-			if status := cluster.MustRun("", "cluster", "status"); !strings.Contains(status, expected) {
+			if status := cluster.MustRun("", "cluster", "status", "--wait", "2m"); !strings.Contains(status, expected) {
 				return errors.New(status)
 			}
 			return nil

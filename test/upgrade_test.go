@@ -35,6 +35,15 @@ func buildRelease(t *testing.T, clusterVersion version.Cluster) string {
 	return filepath.Join(directory, "pacelog")
 }
 
+func TestEveryReleaseBuilds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the released versions")
+	}
+	for clusterVersion := range releasedCommits {
+		require.FileExists(t, buildRelease(t, clusterVersion))
+	}
+}
+
 // startRelease starts a cluster of the released binary. A node runs the binary last passed to install when it starts.
 func startRelease(t *testing.T, released string) (c *testcluster.Cluster, install func(binary string)) {
 	link := filepath.Join(t.TempDir(), "pacelog")
