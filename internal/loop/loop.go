@@ -24,6 +24,9 @@ type Loop interface {
 	// Go runs work off the loop, where it may block on the disk, and then runs done on the loop.
 	// work must not wait for other work or touch the loop's state.
 	Go(work, done func())
+	// RunCompletions runs the done of each Go whose work has ended since the batch ran the last one, and reports whether
+	// there was any. Only the flush may call it.
+	RunCompletions() bool
 	// RunParallel calls run for each index below taskCount, in any order and on up to threadCount threads, and returns
 	// when all calls have. It is called on the loop. run must not block or call the loop, except for its clocks.
 	RunParallel(taskCount, threadCount int, run func(index int))

@@ -30,6 +30,15 @@ func (l *Realtime) Go(work, done func()) {
 	}
 }
 
+// RunCompletions implements Loop.
+func (l *Realtime) RunCompletions() bool {
+	l.mutex.Lock()
+	hasCompletions := l.completions.hasTasks()
+	l.completions.runAll(&l.mutex)
+	l.mutex.Unlock()
+	return hasCompletions
+}
+
 func (l *Realtime) runWorker(current job) {
 	for yieldTime := l.Now(); current.work != nil; {
 		// The runtime takes a goroutine that is not rescheduled for 10 ms for a stuck one, and then watches it closely.

@@ -90,6 +90,10 @@ func (n *Node) finishBatch() {
 	n.appends.ServeQueue()
 	if n.batching.IsOutputDue() || n.replicas.IsShardRunDue() {
 		n.settleReplicas()
+		// A WAL write that has ended meanwhile would otherwise delay its acknowledgements and the next write by a cycle.
+		if n.wal.IsWriting() && n.process.Loop.RunCompletions() {
+			n.settleReplicas()
+		}
 	}
 	n.routes.AnnounceChanges()
 	n.batching.StartOutput()

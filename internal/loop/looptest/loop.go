@@ -95,6 +95,9 @@ func (l *Loop) Go(work, done func()) {
 	})
 }
 
+// RunCompletions implements loop.Loop. No work ends during a batch, which takes no virtual time.
+func (l *Loop) RunCompletions() bool { return false }
+
 // RunParallel implements loop.Loop.
 func (l *Loop) RunParallel(taskCount, _ int, run func(index int)) {
 	var order []int
