@@ -2,11 +2,14 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"iter"
+	"slices"
 
 	"pacelog/internal/buffers"
 	"pacelog/internal/wire"
@@ -19,6 +22,9 @@ const (
 	frameHeaderBytes = 12
 	frameKindShift   = 28
 )
+
+// maxCopiedPartBytes is the longest part of a payload that is copied behind its header. A longer one is written from where it is.
+const maxCopiedPartBytes = 64 << 10
 
 type frameKind uint8
 
@@ -36,26 +42,27 @@ var (
 )
 
 func appendFrame(buffer []byte, kind frameKind, parts ...[]byte) []byte {
-	w := wire.Writer{Buffer: buffer}
-	putFrame(&w, kind, parts, nil)
-	return w.Buffer
+	var w wire.Writer
+	putFrame(&w, kind, slices.Values(parts))
+	return append(buffer, bytes.Join(w.AppendParts(nil), nil)...)
 }
 
-// putFrame writes a frame whose payload is parts and then body, which may be nil.
-func putFrame(w *wire.Writer, kind frameKind, parts [][]byte, body *wire.Writer) {
+// putFrame writes a frame whose payload is parts. w shares those above maxCopiedPartBytes.
+func putFrame(w *wire.Writer, kind frameKind, parts iter.Seq[[]byte]) {
 	start := len(w.Buffer)
 	w.Buffer = append(w.Buffer, make([]byte, frameHeaderBytes)...)
-	for _, part := range parts {
-		w.Buffer = append(w.Buffer, part...)
-	}
-	payloadBytes, checksum := len(w.Buffer)-start-frameHeaderBytes, crc32.Checksum(w.Buffer[start+frameHeaderBytes:], castagnoliTable)
-	if body != nil {
-		var storage [8][]byte
-		for _, part := range body.AppendParts(storage[:0]) {
-			payloadBytes, checksum = payloadBytes+len(part), crc32.Update(checksum, castagnoliTable, part)
+	payloadBytes, checksum := 0, uint32(0)
+	checkedEnd := len(w.Buffer) // one checksum of many short parts is faster than one of each
+	for part := range parts {
+		if payloadBytes += len(part); len(part) <= maxCopiedPartBytes {
+			w.Buffer = append(w.Buffer, part...)
+			continue
 		}
-		w.PutRange(body, wire.Mark{}, body.GetMark())
+		checksum = crc32.Update(crc32.Update(checksum, castagnoliTable, w.Buffer[checkedEnd:]), castagnoliTable, part)
+		checkedEnd = len(w.Buffer)
+		w.ShareValue(part)
 	}
+	checksum = crc32.Update(checksum, castagnoliTable, w.Buffer[checkedEnd:])
 	header := w.Buffer[start:]
 	binary.LittleEndian.PutUint32(header, uint32(kind)<<frameKindShift|uint32(payloadBytes))
 	binary.LittleEndian.PutUint32(header[4:], checksum)

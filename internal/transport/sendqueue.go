@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxInlineWriteBytes bounds the time that the loop spends in one write. A frame within it has no shared value.
-	maxInlineWriteBytes = wire.MinSharedBytes
+	// maxInlineWriteBytes bounds the time that the loop spends in one write. A frame within it is encoded as one buffer.
+	maxInlineWriteBytes = maxCopiedPartBytes
 	// maxIdleBufferBytes is the capacity that a queue keeps when it does not need more.
 	maxIdleBufferBytes = 16 << 10
 )
@@ -24,7 +24,7 @@ const MaxBulkInflightBytes = 12 << 20
 // well below it, so it is reached only if the peer has stopped reading.
 var queueLimitBytes = [LaneCount]int{Control: 4 << 20, Live: 32 << 20, Bulk: MaxBulkInflightBytes + 4<<20}
 
-// sendQueue holds the encoded frames for one connection, which may not exist yet.
+// sendQueue holds the frames for one connection, which may not exist yet.
 //
 // push writes a small frame itself, without blocking, which saves a goroutine wakeup. The writer
 // goroutine takes large frames, those behind a backlog, those of a pipelined loop, and everything on a
@@ -34,9 +34,10 @@ type sendQueue struct {
 	wakeWriter chan struct{}
 
 	mutex     sync.Mutex
-	pending   wire.Writer
-	writing   wire.Writer // empty, or held by the writer goroutine
-	peakBytes int         // the longest that pending.Buffer has been since the last trim
+	pending   frameList
+	writing   frameList   // empty, or held by the writer goroutine
+	encoded   wire.Writer // held by the writer goroutine while writing is
+	peakBytes int         // the largest size of pending since the last trim
 	conn      net.Conn
 	socket    *loop.Socket // as in connection
 }
@@ -54,19 +55,20 @@ func (q *sendQueue) push(kind frameKind, parts ...[]byte) bool {
 func (q *sendQueue) pushFrame(kind frameKind, body *wire.Writer, parts ...[]byte) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	backlogBytes := q.pending.GetSize() + q.writing.GetSize()
+	backlogBytes := q.pending.getSize() + q.writing.getSize()
 	if backlogBytes >= q.limitBytes && kind == dataFrame {
 		return false
 	}
-	putFrame(&q.pending, kind, parts, body)
-	q.peakBytes = max(q.peakBytes, len(q.pending.Buffer))
+	q.pending.addFrame(kind, parts, body)
+	q.peakBytes = max(q.peakBytes, q.pending.getSize())
 	if backlogBytes > 0 {
 		return true
 	}
-	isSmall := q.pending.GetSize() <= maxInlineWriteBytes
+	isSmall := q.pending.getSize() <= maxInlineWriteBytes
 	if q.socket != nil && isSmall && !q.socket.HasBacklog() && !q.socket.IsLoopPipelined() {
-		if _, err := q.conn.Write(q.pending.Buffer); err == nil { // The writer goroutine meets any error again.
-			q.pending.Reset()
+		q.pending.encodeFrames(&q.encoded)
+		if _, err := q.conn.Write(q.encoded.Buffer); err == nil { // The writer goroutine meets any error again.
+			q.pending.reset()
 			return true
 		}
 	}
@@ -84,7 +86,9 @@ func (q *sendQueue) runWriter(ctx context.Context, conn net.Conn, socket *loop.S
 	q.mutex.Unlock()
 	var parts [][]byte
 	for {
-		for parts = q.takePending(parts); len(parts) > 0; parts = q.takePending(parts) {
+		for q.takePending() {
+			q.writing.encodeFrames(&q.encoded)
+			parts = q.encoded.AppendParts(parts[:0])
 			var err error
 			if socket != nil {
 				err = socket.WriteAll(conn, parts...)
@@ -92,7 +96,7 @@ func (q *sendQueue) runWriter(ctx context.Context, conn net.Conn, socket *loop.S
 				buffers := net.Buffers(parts)
 				_, err = buffers.WriteTo(conn)
 			}
-			if err != nil {
+			if clear(parts); err != nil {
 				return
 			}
 		}
@@ -104,17 +108,17 @@ func (q *sendQueue) runWriter(ctx context.Context, conn net.Conn, socket *loop.S
 	}
 }
 
-// takePending takes back the parts that were written, if any, and returns those of the pending frames.
-func (q *sendQueue) takePending(written [][]byte) [][]byte {
+// takePending drops the frames that were written, and reports whether it has moved pending ones to writing.
+func (q *sendQueue) takePending() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	clear(written)
-	q.writing.Reset()
-	if q.pending.GetSize() == 0 {
-		return written[:0]
+	q.writing.reset()
+	q.encoded.Reset()
+	if q.pending.getSize() == 0 {
+		return false
 	}
 	q.pending, q.writing = q.writing, q.pending
-	return q.writing.AppendParts(written[:0])
+	return true
 }
 
 // trim frees buffers that were far larger than needed since the last call, and reports whether the
@@ -123,12 +127,16 @@ func (q *sendQueue) trim() (isIdle bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	maxCapacity := max(4*q.peakBytes, maxIdleBufferBytes)
-	for _, frames := range []*wire.Writer{&q.pending, &q.writing} {
-		if cap(frames.Buffer) > maxCapacity && frames.GetSize() == 0 {
-			*frames = wire.Writer{}
+	isWriting := q.writing.getSize() > 0
+	if !isWriting && cap(q.encoded.Buffer) > maxCapacity {
+		q.encoded = wire.Writer{}
+	}
+	for _, list := range []*frameList{&q.pending, &q.writing} {
+		if max(cap(list.payloads.Buffer), cap(list.frames)*frameHeaderBytes) > maxCapacity && list.getSize() == 0 {
+			*list = frameList{}
 		}
 	}
-	isIdle = q.peakBytes == 0 && q.writing.GetSize() == 0
-	q.peakBytes = len(q.pending.Buffer)
+	isIdle = q.peakBytes == 0 && !isWriting
+	q.peakBytes = q.pending.getSize()
 	return isIdle
 }

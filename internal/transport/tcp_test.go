@@ -57,7 +57,7 @@ func TestSharedValuesArriveInOrderWithCopiedFrames(t *testing.T) {
 		for index := range 40 {
 			var copied wire.Writer
 			for valueIndex := range index % 4 {
-				value := bytes.Repeat([]byte{byte(index)}, (index+valueIndex)%3*wire.MinSharedBytes)
+				value := bytes.Repeat([]byte{byte(index)}, []int{0, wire.MinSharedBytes, maxCopiedPartBytes, 2 * maxCopiedPartBytes}[(index+valueIndex)%4])
 				body.PutImmutableBytes(value)
 				copied.PutBytes(value)
 			}
@@ -251,7 +251,7 @@ func TestStalledLoopBoundsBothEndsAndBuffersShrink(t *testing.T) {
 	waitUntil(t, "buffers released", func() bool {
 		queue.mutex.Lock()
 		defer queue.mutex.Unlock()
-		return cap(queue.pending.Buffer)+cap(queue.writing.Buffer) <= 2*maxIdleBufferBytes
+		return cap(queue.pending.payloads.Buffer)+cap(queue.writing.payloads.Buffer)+cap(queue.encoded.Buffer) <= 2*maxIdleBufferBytes
 	})
 }
 

@@ -1,7 +1,12 @@
 package wire
 
-// MinSharedBytes is the smallest value that is shared. Copying a smaller one costs less than waking a thread to write it.
-const MinSharedBytes = 64 << 10
+import (
+	"iter"
+	"slices"
+)
+
+// MinSharedBytes is the smallest value that is shared. Copying a smaller one costs less than passing on a reference.
+const MinSharedBytes = 256
 
 // sharedValue belongs before Writer.Buffer[position].
 type sharedValue struct {
@@ -16,10 +21,11 @@ func (w *Writer) PutImmutableBytes(value []byte) {
 		return
 	}
 	w.PutCount(len(value))
-	w.shareValue(value)
+	w.ShareValue(value)
 }
 
-func (w *Writer) shareValue(value []byte) {
+// ShareValue appends value without a length, and without copying it. It must not change until Reset.
+func (w *Writer) ShareValue(value []byte) {
 	w.shared, w.sharedBytes = append(w.shared, sharedValue{len(w.Buffer), value}), w.sharedBytes+len(value)
 }
 
@@ -36,18 +42,28 @@ func (w *Writer) GetMark() Mark { return Mark{len(w.Buffer), len(w.shared)} }
 func (w *Writer) PutRange(source *Writer, start, end Mark) {
 	for _, value := range source.shared[start.sharedCount:end.sharedCount] {
 		w.Buffer, start.position = append(w.Buffer, source.Buffer[start.position:value.position]...), value.position
-		w.shareValue(value.data)
+		w.ShareValue(value.data)
 	}
 	w.Buffer = append(w.Buffer, source.Buffer[start.position:end.position]...)
 }
 
-// AppendParts appends slices whose concatenation is the content. They are valid until w changes.
-func (w *Writer) AppendParts(parts [][]byte) [][]byte {
-	start := 0
-	for _, value := range w.shared {
-		parts, start = append(parts, w.Buffer[start:value.position], value.data), value.position
+// GetParts yields slices whose concatenation is the content from start to end. They are valid until w changes.
+func (w *Writer) GetParts(start, end Mark) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		position := start.position
+		for _, value := range w.shared[start.sharedCount:end.sharedCount] {
+			if !yield(w.Buffer[position:value.position]) || !yield(value.data) {
+				return
+			}
+			position = value.position
+		}
+		yield(w.Buffer[position:end.position])
 	}
-	return append(parts, w.Buffer[start:])
+}
+
+// AppendParts appends GetParts of the whole content.
+func (w *Writer) AppendParts(parts [][]byte) [][]byte {
+	return slices.AppendSeq(parts, w.GetParts(Mark{}, w.GetMark()))
 }
 
 // Reset empties w, and keeps the capacity of Buffer.
