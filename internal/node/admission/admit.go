@@ -21,11 +21,10 @@ const (
 // Ticket is the part of the window that an append holds until it has an outcome, in bytes.
 type Ticket int
 
-// CheckBounds reports whether the group may take any append now.
+// CheckBounds reports whether the group may take any append now. A bound that is added here also belongs in
+// IsBelowNodeBounds or IsBelowReplicaBounds, which together imply Granted.
 func (c *Controller) CheckBounds(g *group.Group) Decision {
-	state := getState(g)
 	needsDisk := !c.Flusher.UpdateDisklessMode(g)
-	isMemoryFull := c.uncommittedBytes >= c.Limits.UncommittedBytes && state.uncommittedBytes > 0
 	switch {
 	case g.ID == ids.MetadataGroup:
 		// One command runs at a time, and deleting a topic must work on a full disk.
@@ -33,11 +32,26 @@ func (c *Controller) CheckBounds(g *group.Group) Decision {
 		return Diverged
 	case needsDisk && c.Disk.IsFull(), g.IsOutOfSpace():
 		return DiskFull
-	case needsDisk && !c.WAL.CanSaveEntries(), isMemoryFull, state.isOverdue, c.isAtLaggingLimit(state),
-		c.Compactor.IsAtLeaderBound(g), c.Retention.AwaitsTimeFloor(g):
+	case needsDisk && !c.WAL.CanSaveEntries(), c.isAtUncommittedLimit(getState(g)), c.Compactor.IsAtLeaderBound(g),
+		c.Retention.AwaitsTimeFloor(g):
 		return Overloaded
 	}
 	return Granted
+}
+
+func (c *Controller) isAtUncommittedLimit(state *groupState) bool {
+	isMemoryFull := c.uncommittedBytes >= c.Limits.UncommittedBytes && state.uncommittedBytes > 0
+	return isMemoryFull || state.isOverdue || c.isAtLaggingLimit(state)
+}
+
+// IsBelowNodeBounds covers the bounds of CheckBounds that need nothing of the replica, which another core has in its cache.
+func (c *Controller) IsBelowNodeBounds(g *group.Group) bool {
+	return !c.Peers.HasDivergedPeer() && !c.Disk.IsFull() && c.WAL.CanSaveEntries() && !c.isAtUncommittedLimit(getState(g))
+}
+
+// IsBelowReplicaBounds covers the other bounds of CheckBounds. It requires a leader, whose shard may call it.
+func (c *Controller) IsBelowReplicaBounds(g *group.Group) bool {
+	return !g.IsDiskless() && !g.IsOutOfSpace() && !c.Compactor.IsAtLeaderBound(g) && !c.Retention.MayAwaitTimeFloor(g)
 }
 
 // IsAtCompactionBound reports that CheckBounds grants nothing until the replica has compacted.

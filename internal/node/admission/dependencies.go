@@ -22,6 +22,7 @@ type Dependencies struct {
 // Retention is implemented by retention.Planner.
 type Retention interface {
 	AwaitsTimeFloor(g *group.Group) bool
+	MayAwaitTimeFloor(g *group.Group) bool
 }
 
 // Queue is implemented by appends.Service.

@@ -40,7 +40,10 @@ func (s *Service) Init(context *process.Context, dependencies Dependencies) {
 
 // groupState is this package's state for one replica.
 type groupState struct {
-	dispatchEnd    uint64 // Service.shardRunCount once the shard has taken all dispatched appends
+	dispatchEnd uint64 // Service.shardRunCount once the shard has taken all dispatched appends
+	// defersChecks lasts from an append that has passed the replica's checks on the loop until the shard returns one.
+	defersChecks bool
+
 	flows          []*flow
 	flowsBySender  map[sender]*flow
 	parked         []*flow // may also list flows that have since been queued or deleted

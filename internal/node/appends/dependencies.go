@@ -83,6 +83,8 @@ type Health interface {
 // Admission is implemented by admission.Controller.
 type Admission interface {
 	CheckBounds(g *group.Group) admission.Decision
+	IsBelowNodeBounds(g *group.Group) bool
+	IsBelowReplicaBounds(g *group.Group) bool
 	CountUncommittedBytes(g *group.Group)
 	RequestRoom(size int) (hasRoom bool, retryDelay time.Duration)
 	HasOvertakingRoom() bool

@@ -13,6 +13,7 @@ import (
 
 // A busy node divides attemptAppend. The loop validates and admits an append, and dispatches it to the shard of its
 // group, which deduplicates and proposes it. The shard returns all but a new batch, and the loop attempts that again.
+// While a group's appends succeed, the loop also leaves all checks of the replica to the shard: each would miss its cache.
 
 // shardState is this package's state for one shard.
 type shardState struct {
@@ -37,15 +38,19 @@ func (s *Service) hasDispatchedAppends(g *group.Group) bool {
 func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
 	g := request.group
 	request.refuseIfAccessEnded()
-	followsDispatched := s.hasDispatchedAppends(g)
+	followsDispatched, state := s.hasDispatchedAppends(g), getState(g)
 	switch {
+	case hasTurn && state.defersChecks && s.UsesShards && request.isFirstAttempt() && s.Admission.IsBelowNodeBounds(g):
+		s.dispatchAppend(request, true)
+		return appendProposed
 	case !hasTurn && request.awaitsOnlyItsTurn():
 		return request.deferOrRefuse(appendQueued)
 	case !followsDispatched && (!hasTurn || !s.UsesShards || g.ID == ids.MetadataGroup || !request.isPlain()):
 	case !hasTurn:
 		return request.deferOrRefuse(appendQueued)
 	case s.canProposeHere(request) && s.Admission.CheckBounds(g) == admission.Granted:
-		s.dispatchAppend(request)
+		state.defersChecks = s.Admission.IsBelowReplicaBounds(g)
+		s.dispatchAppend(request, false)
 		return appendProposed
 	case followsDispatched:
 		return request.deferOrRefuse(appendBlocked) // until the shard has run
@@ -60,9 +65,13 @@ func (s *Service) canProposeHere(request *Request) bool {
 
 // isPlain reports that the append needs no state but its group's, and that no earlier attempt affects it.
 func (r *Request) isPlain() bool {
+	return r.isFirstAttempt() && !r.group.MayLoadProducer(r.Batch, r.Producer)
+}
+
+// isFirstAttempt is the part of isPlain that reads nothing of the replica. It is false in a transaction.
+func (r *Request) isFirstAttempt() bool {
 	return r.Refusal == nil && r.comparison == nil && !r.Batch.IsTransactional() &&
-		!r.isResend && !r.getRefusals().knowsProducer(r) && !r.service.forgottenProducers.knowsProducer(r) &&
-		!r.group.MayLoadProducer(r.Batch, r.Producer)
+		!r.isResend && !r.getRefusals().knowsProducer(r) && !r.service.forgottenProducers.knowsProducer(r)
 }
 
 func (t *refusalTable) knowsProducer(request *Request) bool {
@@ -74,9 +83,9 @@ func (t *refusalTable) knowsProducer(request *Request) bool {
 	return isRefused || isProposed
 }
 
-func (s *Service) dispatchAppend(request *Request) {
+func (s *Service) dispatchAppend(request *Request, defersChecks bool) {
 	shard := s.Groups.GetShard(request.Group)
-	request.proposeTime = s.Now()
+	request.proposeTime, request.hasDeferredChecks = s.Now(), defersChecks
 	s.issueTicket(request)
 	getState(request.group).dispatchEnd = s.shardRunCount + 1
 	s.shards[shard.Index].dispatched = append(s.shards[shard.Index].dispatched, request)
@@ -101,7 +110,8 @@ func (s *Service) ProposeDispatchedAppends(shard *group.Shard) {
 // tryPropose changes only the group of request, and nothing unless it proposes.
 func (s *Service) tryPropose(request *Request) (isProposed bool) {
 	g := request.group
-	if !s.canProposeHere(request) || g.GetWaiterCount() >= maxWaiters || !request.isPlain() {
+	if !s.canProposeHere(request) || g.GetWaiterCount() >= maxWaiters || !request.isPlain() ||
+		request.hasDeferredChecks && !s.Admission.IsBelowReplicaBounds(g) {
 		return false
 	}
 	g.ProposeClusterVersion(s.Directory.GetClusterVersion())
@@ -133,7 +143,7 @@ func (s *Service) attemptReturned(returned []*Request) {
 		g, key := request.group, groupSender{request.Group, request.getSender()}
 		s.Admission.ReleaseTicket(g, request.ticket, 0, false)
 		s.Admission.CountUncommittedBytes(g)
-		request.ticket = 0
+		request.ticket, getState(g).defersChecks = 0, false
 		if heldCounts[key] > 0 {
 			s.insertAppend(request, heldCounts[key])
 			heldCounts[key]++

@@ -23,16 +23,28 @@ type dispatchFixture struct {
 	*componenttest.Fixture
 	retryHost
 	Routes
+	Compactor
 	service     Service
 	isFull      bool
+	decision    admission.Decision
+	checkCount  int
 	ticketCount int
 	results     []Result
 }
 
-func (f *dispatchFixture) RequestRoom(int) (bool, time.Duration)     { return !f.isFull, 0 }
-func (f *dispatchFixture) HasOvertakingRoom() bool                   { return !f.isFull }
-func (*dispatchFixture) CheckBounds(*group.Group) admission.Decision { return admission.Granted }
-func (*dispatchFixture) CountUncommittedBytes(*group.Group)          {}
+func (f *dispatchFixture) RequestRoom(int) (bool, time.Duration) { return !f.isFull, 0 }
+func (f *dispatchFixture) HasOvertakingRoom() bool               { return !f.isFull }
+func (*dispatchFixture) IsBelowNodeBounds(*group.Group) bool     { return true }
+func (f *dispatchFixture) IsBelowReplicaBounds(*group.Group) bool {
+	return f.decision == admission.Granted
+}
+func (f *dispatchFixture) CheckBounds(*group.Group) admission.Decision {
+	f.checkCount++
+	return f.decision
+}
+func (*dispatchFixture) CountUncommittedBytes(*group.Group) {}
+
+func (*dispatchFixture) ExceedsCatchUpBound(*group.Group) bool { return false }
 
 func (*dispatchFixture) GetGroupView(ids.Group) controller.GroupView { return controller.GroupView{} }
 
@@ -48,7 +60,7 @@ func (f *dispatchFixture) ReleaseTicket(_ *group.Group, ticket admission.Ticket,
 func newDispatchFixture(t *testing.T) *dispatchFixture {
 	f := &dispatchFixture{Fixture: componenttest.NewFixture(t)}
 	f.group, f.catalog, f.Context.UsesShards = f.AddLeader(0), controller.NewCatalog(), true
-	f.service.Init(f.Context, Dependencies{Directory: f, Groups: f.Groups, Admission: f, Access: f, Reads: f, Metadata: f, Routes: f})
+	f.service.Init(f.Context, Dependencies{Directory: f, Groups: f.Groups, Admission: f, Access: f, Reads: f, Metadata: f, Routes: f, Compactor: f})
 	return f
 }
 
@@ -115,4 +127,26 @@ func TestDispatchedAppendOfAClosedGroupIsRefused(t *testing.T) {
 	f.runCycle()
 	require.Equal(t, []Result{{Err: nodeerr.ErrNotLeader}}, f.results)
 	require.Zero(t, f.ticketCount)
+}
+
+func TestShardEnforcesTheBoundsThatTheLoopHasDeferred(t *testing.T) {
+	t.Parallel()
+	f := newDispatchFixture(t)
+	f.startAppend(7, 0)
+	f.startAppend(7, 1)
+	f.runCycle()
+	require.Equal(t, 1, f.checkCount)
+
+	f.decision = admission.Overloaded
+	f.startAppend(7, 2)
+	f.runCycle()
+	require.EqualValues(t, 2, f.group.GetProposedOffset())
+	f.startAppend(8, 0)
+	require.Zero(t, f.ticketCount, "the loop has dispatched an append to a group at its bound")
+
+	f.decision = admission.Granted
+	f.service.ReleaseHeldAppends(f.group)
+	f.runCycle()
+	require.Len(t, f.results, 4)
+	require.EqualValues(t, 4, f.group.GetProposedOffset())
 }

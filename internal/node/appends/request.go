@@ -75,6 +75,7 @@ type Request struct {
 	isResend                bool                // see replica.Proposal
 	isResendOnAnyConnection bool                // by Service.forgottenProducers
 	wasQueued               bool                // an attempt has lacked only its turn
+	hasDeferredChecks       bool                // its shard checks the replica's bounds
 	awaitsCommit            bool                // of the earlier attempt that it repeats
 }
 

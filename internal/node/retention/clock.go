@@ -49,14 +49,17 @@ func isSoleVoter(g *group.Group) bool {
 // AwaitsTimeFloor reports that an append must wait, because only this node's clock would date it and no durable floor
 // says so yet. It starts to save that floor.
 func (p *Planner) AwaitsTimeFloor(g *group.Group) bool {
-	local := getState(g)
-	if local.hasConfirmedTimes || !isSoleVoter(g) || p.Stores.HasOpenStore(g) && p.Stores.GetStore(g).HasUnknownTimeFloor() ||
-		p.isClockConfirmed() {
+	if !p.MayAwaitTimeFloor(g) || p.Stores.HasOpenStore(g) && p.Stores.GetStore(g).HasUnknownTimeFloor() || p.isClockConfirmed() {
 		return false
 	}
-	local.hasDelayedAppend = true
+	getState(g).hasDelayedAppend = true
 	p.ProtectUnconfirmedTimes(g)
 	return true
+}
+
+// MayAwaitTimeFloor is a precondition of AwaitsTimeFloor that the replica's shard may call.
+func (p *Planner) MayAwaitTimeFloor(g *group.Group) bool {
+	return !getState(g).hasConfirmedTimes && isSoleVoter(g)
 }
 
 // ProtectUnconfirmedTimes covers the appends that a sole voter took before it had heard any peer's clock. Its own may
