@@ -146,7 +146,10 @@ func TestInputThatArrivesDuringTheTasksPrecedesTheFlush(t *testing.T) {
 	})
 	// A slow host may end some batches at maxPipelinedBatchTime.
 	require.Eventually(t, func() bool {
-		_, err := client.Write([]byte{0})
-		return err == nil && <-batchIndexes == <-batchIndexes
+		if _, err := client.Write([]byte{0}); err != nil {
+			return false
+		}
+		first, second := <-batchIndexes, <-batchIndexes
+		return first == second
 	}, testTimeout, time.Millisecond)
 }
