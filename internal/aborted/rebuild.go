@@ -96,7 +96,7 @@ func (s *Search) addRebuiltBatch(data batch.Batch) {
 	case data.IsControl() && index >= 0:
 		open, marker := r.open[index], data.DecodeMarker()
 		firstOffset := offset - marker.OffsetCount
-		if open.mayHaveLostMarker && open.firstOffset < firstOffset {
+		if open.mayHaveLostMarker && open.firstOffset < firstOffset && !marker.HasNoAbortSince(open.firstOffset, offset) {
 			s.found = append(s.found, Entry{FirstOffset: open.firstOffset, LastOffset: firstOffset - 1, ProducerID: open.producerID})
 		}
 		if !marker.IsCommit {

@@ -11,6 +11,8 @@ const (
 	// markerHeader names the record header with Marker.OffsetCount, as a varint, and Marker.Page. Clients skip the
 	// headers of a control record.
 	markerHeader = "pacelog"
+	// abortHeader follows it with Marker.AbortDistance, as a varint, unless that is 0.
+	abortHeader = "a"
 )
 
 // IsTransactional reports whether the batch belongs to a transaction. That includes its marker.
@@ -31,6 +33,14 @@ type Marker struct {
 	// OffsetCount is the distance from the transaction's first record in the group to the marker, or 0 if it has none.
 	OffsetCount int64
 	Page        []byte // of the index of aborted transactions; usually empty
+	// AbortDistance is the distance from the group's previous abort, or from offset -1, to the marker. It is 0 if unknown.
+	AbortDistance int64
+}
+
+// HasNoAbortSince reports whether the marker at markerOffset proves that each marker between startOffset and itself was a
+// commit, even if a recovery has lost some.
+func (m *Marker) HasNoAbortSince(startOffset, markerOffset int64) bool {
+	return m.AbortDistance > 0 && markerOffset-m.AbortDistance < startOffset
 }
 
 // BuildTransactional is Build for a batch that the server writes in a client's transaction. It has no sequence.
@@ -50,6 +60,9 @@ func BuildMarker(marker Marker, timestamp int64) Batch {
 		record.Key[markerKeyBytes-1] = markerTypeCommit
 	}
 	record.Headers = []Header{{Key: markerHeader, Value: append(binary.AppendVarint(nil, marker.OffsetCount), marker.Page...)}}
+	if marker.AbortDistance > 0 {
+		record.Headers = append(record.Headers, Header{Key: abortHeader, Value: binary.AppendVarint(nil, marker.AbortDistance)})
+	}
 	b := Build([]Record{record})
 	b.setTransactionFields(attributeTransactional|attributeControl, marker.ProducerID, marker.ProducerEpoch)
 	return b
@@ -68,6 +81,9 @@ func (b Batch) DecodeMarker() Marker {
 		value := fieldReader{remaining: headers.readBytes()}
 		marker.OffsetCount = value.readVarlong()
 		marker.Page = value.remaining
+		if record.headerCount > 1 && string(headers.readBytes()) == abortHeader {
+			marker.AbortDistance, _ = binary.Varint(headers.readBytes())
+		}
 	}
 	return marker
 }

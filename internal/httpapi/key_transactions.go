@@ -83,8 +83,9 @@ func (x *keyIndex) endTransaction(transaction *pendingTransaction, markerBatch b
 	marker := markerBatch.DecodeMarker()
 	delete(x.unstable.transactions, marker.ProducerID)
 	x.server.keyIndexes.usedBytes.Add(-transaction.reservedBytes)
-	// As in the replica, records before the marker's own transaction abort it: a recovery has lost their marker.
-	if !marker.IsCommit || transaction.firstOffset < markerBatch.GetBaseOffset()-marker.OffsetCount {
+	// As in the replica, records before the marker's own transaction abort it if their lost marker may have been an abort.
+	offset := markerBatch.GetBaseOffset()
+	if !marker.IsCommit || transaction.firstOffset < offset-marker.OffsetCount && !marker.HasNoAbortSince(transaction.firstOffset, offset) {
 		return
 	}
 	x.unstable.omittedEnd = max(x.unstable.omittedEnd, transaction.omittedEnd)

@@ -224,7 +224,7 @@ func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 func (r *Replica) recordPending(data batch.Batch, incoming *producerSequence, index uint64) {
 	r.proposedOffset = data.GetNextOffset()
 	if data.IsTransactional() {
-		r.proposedTransactions.open.addBatch(data)
+		r.proposedTransactions.addBatch(data)
 	}
 	if !incoming.isIdempotent() {
 		return

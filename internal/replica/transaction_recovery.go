@@ -81,8 +81,8 @@ func (s *transactionScan) applyBatch(data batch.Batch) {
 	}
 }
 
-// endEarlierTransaction precedes a batch. If that commits a transaction which began after the producer's open one, the
-// marker of the open one is lost. Only the records before the committed transaction then count as aborted.
+// endEarlierTransaction precedes a batch. If that ends a transaction which began after the producer's open one, the
+// marker of the open one is lost. Its records count as aborted, unless the batch proves that the lost marker was a commit.
 func (s *transactionScan) endEarlierTransaction(data batch.Batch) {
 	open := s.state.open.findTransaction(data.GetProducerID())
 	if open == nil || !data.IsControl() {
@@ -90,7 +90,8 @@ func (s *transactionScan) endEarlierTransaction(data batch.Batch) {
 	}
 	marker := data.DecodeMarker()
 	start := data.GetBaseOffset() - marker.OffsetCount
-	if marker.IsCommit && open.firstOffset < start && s.state.Aborted.TryInsertTransaction(open.ProducerID, open.firstOffset, start-1) {
+	if open.firstOffset < start && (marker.HasNoAbortSince(open.firstOffset, data.GetBaseOffset()) ||
+		marker.IsCommit && s.state.Aborted.TryInsertTransaction(open.ProducerID, open.firstOffset, start-1)) {
 		s.state.open.addBatch(data)
 	}
 }

@@ -115,30 +115,49 @@ func (t *openTable) addBatch(data batch.Batch) (endedOffset int64) {
 		t.list[index].firstOffset = min(t.list[index].firstOffset, data.GetBaseOffset())
 		t.firstOffset = min(t.firstOffset, data.GetBaseOffset())
 	case isFound:
-		endedOffset = t.list[index].firstOffset
-		if t.list = slices.Delete(t.list, index, index+1); endedOffset == t.firstOffset {
-			t.firstOffset = noOffset
-			for index := range t.list {
-				t.firstOffset = min(t.firstOffset, t.list[index].firstOffset)
-			}
-		}
-		return endedOffset
+		return t.removeTransaction(index)
 	}
 	return noOffset
 }
 
+// removeTransaction returns the first offset of the transaction at index.
+func (t *openTable) removeTransaction(index int) (firstOffset int64) {
+	firstOffset = t.list[index].firstOffset
+	if t.list = slices.Delete(t.list, index, index+1); firstOffset == t.firstOffset {
+		t.firstOffset = noOffset
+		for index := range t.list {
+			t.firstOffset = min(t.firstOffset, t.list[index].firstOffset)
+		}
+	}
+	return firstOffset
+}
+
 func (t *openTable) applyBegin(entry *raft.Entry) {
-	t.addTransaction(OpenTransaction{Transaction: DecodeTransaction(&wire.Reader{Buffer: entry.Data}), firstOffset: noOffset})
+	r := wire.Reader{Buffer: entry.Data}
+	added := OpenTransaction{Transaction: DecodeTransaction(&r), firstOffset: noOffset}
+	for tag, field := range r.GetFields() {
+		if index, isFound := t.findIndex(added.ProducerID); tag == tagCommittedEnd && isFound {
+			added.firstOffset = max(t.removeTransaction(index), field.GetInt())
+		}
+	}
+	t.addTransaction(added)
 }
 
 // proposedTransactions is the leader's view at the end of its log.
 type proposedTransactions struct {
 	open      openTable
 	pageIndex uint64 // of the last marker with a page
+	abortEnd  int64  // is above every abort
+}
+
+func (t *proposedTransactions) addBatch(data batch.Batch) {
+	if t.open.addBatch(data); data.IsControl() && !data.IsCommitMarker() {
+		t.abortEnd = data.GetNextOffset()
+	}
 }
 
 func (r *Replica) resetProposedTransactions() {
-	r.proposedTransactions = proposedTransactions{open: openTable{slices.Clone(r.state.open.list), r.state.open.firstOffset}}
+	r.proposedTransactions = proposedTransactions{open: openTable{slices.Clone(r.state.open.list), r.state.open.firstOffset}, abortEnd: r.state.Aborted.GetEnd()}
 }
 
 func (s *State) applyTransactionalBatch(data batch.Batch) {
@@ -260,6 +279,9 @@ func (r *Replica) proposeMarkerBatch(marker batch.Marker, pageLength int) {
 	}
 	if open := r.FindProposedTransaction(marker.ProducerID); open != nil {
 		marker.OffsetCount = max(0, r.proposedOffset-open.firstOffset)
+	}
+	if r.proposedClusterVersion >= version.Cluster6 {
+		marker.AbortDistance = max(0, r.proposedOffset-r.proposedTransactions.abortEnd+1)
 	}
 	data := batch.BuildMarker(marker, r.host.GetWallTime().UnixMilli())
 	data.SetPosition(r.proposedOffset, int32(r.GetTerm()))

@@ -57,7 +57,11 @@ func (s *Service) JoinTransaction(g *group.Group, request *appends.Request, dead
 		case !isCurrent() || !g.CanPropose():
 			err = nodeerr.ErrNotLeader
 		case err == nil:
-			err = s.openTransaction(g, replica.Transaction{ID: id, ProducerID: producer.ID, Epoch: producer.Epoch, Serial: reply.GetUint()}, pending)
+			transaction := replica.Transaction{ID: id, ProducerID: producer.ID, Epoch: producer.Epoch, Serial: reply.GetUint()}
+			if s.resolveEarlierTransaction(g, transaction, func() { done(nodeerr.ErrCoordinatorUnavailable) }) {
+				return
+			}
+			err = s.openTransaction(g, transaction, pending)
 		case errors.Is(err, replica.ErrFencedEpoch):
 			if reply.GetUint(); len(reply.Buffer) > 0 && reply.GetBool() { // Release 0.5.0 ends its reply with the serial.
 				err = nodeerr.ErrTransactionTimedOut

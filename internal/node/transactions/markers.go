@@ -51,6 +51,9 @@ func (s *Service) serveMarker(payload []byte, reply func([]byte)) {
 		reply(beginReply(nodeerr.ErrNotLeader).Buffer)
 		return
 	}
+	if s.resolveEarlierTransaction(g, marker.Transaction, func() { reply(beginReply(nodeerr.ErrNotLeader).Buffer) }) {
+		return
+	}
 	s.proposeMarker(g, marker, func(err error) { reply(beginReply(err).Buffer) })
 }
 

@@ -40,7 +40,7 @@ type outcomeChecks struct {
 }
 
 type sharedOutcome struct {
-	result  outcome
+	result  outcomeReply
 	isKnown bool // false during the call, and after its failure
 	expiry  time.Duration
 }
@@ -103,7 +103,7 @@ func (s *Service) continueGroupCheck(g *group.Group) (isFinished bool) {
 		transaction := open[index].Transaction
 		shared, isShared := c.outcomes[transaction]
 		if transaction.ID == "" {
-			shared, isShared = sharedOutcome{result: outcomeAbort, isKnown: true}, true
+			shared, isShared = sharedOutcome{result: outcomeReply{outcome: outcomeAbort}, isKnown: true}, true
 		}
 		switch {
 		case c.visitCount >= maxSweepVisitCount || c.openCount >= maxOpenCheckCount || !isShared && c.callCount >= maxSweepCallCount:
@@ -112,7 +112,7 @@ func (s *Service) continueGroupCheck(g *group.Group) (isFinished bool) {
 			s.fetchSharedOutcome(g, transaction)
 		case !shared.isKnown:
 			check.needsRetry = true
-		case shared.result != outcomeOngoing:
+		case shared.result.outcome != outcomeOngoing:
 			s.applyOutcome(g, g.GetTerm(), transaction, shared.result, s.startOpenCheck(g))
 		}
 		check.nextProducerID = transaction.ProducerID + 1
@@ -132,7 +132,7 @@ func (s *Service) fetchSharedOutcome(g *group.Group, transaction replica.Transac
 		c.outcomes = map[replica.Transaction]sharedOutcome{}
 	}
 	c.outcomes[transaction] = sharedOutcome{expiry: deadline + callTimeout}
-	s.fetchOutcome(transaction, false, func() bool { return s.Now() >= deadline }, func(result outcome, err error) {
+	s.fetchOutcome(transaction, false, func() bool { return s.Now() >= deadline }, func(result outcomeReply, err error) {
 		if err != nil {
 			c.outcomes[transaction] = sharedOutcome{expiry: s.Now() + outcomeRetryDelay}
 			finish(err)

@@ -26,20 +26,27 @@ const (
 	outcomeOngoing outcome = iota
 	outcomeCommit
 	outcomeAbort
-	// outcomeCommitBeforeNext is outcomeCommit once the producer's next transaction has begun and every group has had
-	// the marker. Only a group that has lost it in a recovery then still has the transaction open.
+	// outcomeCommitBeforeNext is outcomeCommit once the producer may have later records that are not committed. Every group
+	// has had the marker, so only one that has lost it in a recovery still has the transaction open.
 	outcomeCommitBeforeNext
 )
 
+// outcomeReply is the coordinator's answer.
+type outcomeReply struct {
+	outcome
+	// next, after outcomeCommitBeforeNext, decides about the producer's later records. Without an ID, they are aborted.
+	next replica.Transaction
+}
+
 // fetchOutcome asks the coordinator of transaction. forcesAbort first makes an ongoing one time out.
-func (s *Service) fetchOutcome(transaction replica.Transaction, forcesAbort bool, shouldStop func() bool, done func(outcome, error)) {
+func (s *Service) fetchOutcome(transaction replica.Transaction, forcesAbort bool, shouldStop func() bool, done func(outcomeReply, error)) {
 	if transaction.ID == "" {
-		done(outcomeAbort, nil)
+		done(outcomeReply{outcome: outcomeAbort}, nil)
 		return
 	}
 	if s.findTopic() == nil {
 		_ = s.CreateTopic() // A recovery of the metadata group has lost the topic, or this node's catalog is behind.
-		done(outcomeOngoing, nodeerr.ErrCoordinatorUnavailable)
+		done(outcomeReply{}, nodeerr.ErrCoordinatorUnavailable)
 		return
 	}
 	var w wire.Writer
@@ -50,11 +57,15 @@ func (s *Service) fetchOutcome(transaction replica.Transaction, forcesAbort bool
 		done: func(reply *wire.Reader, err error) {
 			switch {
 			case errors.Is(err, nodeerr.ErrUnknownTransactionalID):
-				done(outcomeAbort, nil)
+				done(outcomeReply{outcome: outcomeAbort}, nil)
 			case err != nil:
-				done(outcomeOngoing, err)
+				done(outcomeReply{}, err)
 			default:
-				done(outcome(reply.GetByte()), nil)
+				result := outcomeReply{outcome(reply.GetByte()), replica.Transaction{ProducerID: transaction.ProducerID, Epoch: transaction.Epoch}}
+				if len(reply.Buffer) > 0 {
+					result.next = replica.DecodeTransaction(reply)
+				}
+				done(result, reply.Err)
 			}
 		},
 	}
@@ -71,24 +82,45 @@ func isProposedOpen(g *group.Group, term uint64, transaction replica.Transaction
 }
 
 // applyOutcome writes the marker of a transaction that was open in term, unless it is ongoing or has one by now.
-func (s *Service) applyOutcome(g *group.Group, term uint64, transaction replica.Transaction, result outcome, done func(error)) {
+func (s *Service) applyOutcome(g *group.Group, term uint64, transaction replica.Transaction, result outcomeReply, done func(error)) {
 	switch {
-	case result == outcomeOngoing || !isProposedOpen(g, term, transaction):
+	case result.outcome == outcomeOngoing || !isProposedOpen(g, term, transaction):
 		done(nil)
 	case !s.prepareLeader(g):
 		done(nodeerr.ErrNotLeader)
+	case result.outcome != outcomeCommitBeforeNext || !g.MayHaveLaterRecords(g.FindProposedTransaction(transaction.ProducerID)):
+		s.proposeMarker(g, replica.MarkerProposal{Transaction: transaction, IsCommit: result.outcome != outcomeAbort, CoordinatorEpoch: -1}, done)
+	case g.ProposeSplit(result.next) && result.next.ID != "":
+		g.MarkDirty()
+		done(nil)
 	default:
-		// After a gap that swallowed the marker, the next transaction's records count as part of this one.
-		isCommit := result == outcomeCommit || result == outcomeCommitBeforeNext && len(g.GetState().ListLostOffsets()) == 0
-		s.proposeMarker(g, replica.MarkerProposal{Transaction: transaction, IsCommit: isCommit, CoordinatorEpoch: -1}, done)
+		s.proposeMarker(g, replica.MarkerProposal{Transaction: transaction, CoordinatorEpoch: -1}, done)
 	}
+}
+
+// resolveEarlierTransaction reports whether a recovery has left a transaction of the producer open that precedes next, and may
+// have committed. If so, it asks for the outcome and applies it. The request for next must be repeated after done.
+func (s *Service) resolveEarlierTransaction(g *group.Group, next replica.Transaction, done func()) (isStarted bool) {
+	open := g.FindProposedTransaction(next.ProducerID)
+	if open == nil || open.ID == "" || open.Serial >= next.Serial {
+		return false
+	}
+	earlier, term, deadline := open.Transaction, g.GetTerm(), s.Now()+outcomeRetryDelay
+	s.fetchOutcome(earlier, false, func() bool { return s.Now() >= deadline }, func(result outcomeReply, err error) {
+		if err != nil {
+			done()
+		} else {
+			s.applyOutcome(g, term, earlier, result, func(error) { done() })
+		}
+	})
+	return true
 }
 
 // forceOutcome makes an open transaction time out if it is ongoing, and writes its marker.
 func (s *Service) forceOutcome(g *group.Group, transaction replica.Transaction, done func(error)) {
 	term, deadline := g.GetTerm(), s.Now()+resolveTimeout
 	shouldStop := func() bool { return !isProposedOpen(g, term, transaction) || s.Now() >= deadline }
-	s.fetchOutcome(transaction, true, shouldStop, func(result outcome, err error) {
+	s.fetchOutcome(transaction, true, shouldStop, func(result outcomeReply, err error) {
 		if err != nil {
 			done(err)
 		} else {
@@ -131,8 +163,8 @@ func (s *Service) AwaitCommitMarker(id ids.Group, producerID, offset int64, time
 			pollMarker()
 			return
 		}
-		s.fetchOutcome(findOpen().Transaction, false, shouldStop, func(result outcome, err error) {
-			if err == nil && (result == outcomeOngoing || result == outcomeAbort) {
+		s.fetchOutcome(findOpen().Transaction, false, shouldStop, func(result outcomeReply, err error) {
+			if err == nil && (result.outcome == outcomeOngoing || result.outcome == outcomeAbort) {
 				done(nil)
 			} else {
 				pollMarker()
@@ -146,9 +178,9 @@ func (s *state) getOutcome(asked replica.Transaction) outcome {
 	switch {
 	case asked == s.ongoing.Transaction:
 		return outcomeOngoing
-	case asked != s.ended.Transaction || !s.isCommit:
+	case (asked != s.ended.Transaction || !s.isCommit) && !s.commitRun.contains(asked.Serial):
 		return outcomeAbort
-	case s.isOngoing() && !s.hasPendingMarkers():
+	case !s.isCommit || s.isOngoing() && s.ongoing.ProducerID == asked.ProducerID && !s.hasPendingMarkers():
 		return outcomeCommitBeforeNext
 	}
 	return outcomeCommit
@@ -162,7 +194,7 @@ func (s *Service) serveOutcome(payload []byte, reply func([]byte)) {
 		reply(beginReply(r.Err).Buffer)
 		return
 	}
-	var result outcome
+	var result outcomeReply
 	s.startRequest(&request{
 		id: asked.ID,
 		attempt: func(p *partition, e *entry) (bool, error) {
@@ -170,12 +202,16 @@ func (s *Service) serveOutcome(payload []byte, reply func([]byte)) {
 				e.forcedSerial = asked.Serial
 				p.abortEntry(e) // No marker is pending, because a group has opened the transaction.
 			}
-			result = e.getOutcome(asked)
+			if result = (outcomeReply{outcome: e.getOutcome(asked)}); result.outcome == outcomeCommitBeforeNext && e.isCommit {
+				result.next = e.ongoing.Transaction
+			}
 			return false, nil
 		},
 		done: func(err error) {
 			w := beginReply(err)
-			w.PutByte(byte(result))
+			if w.PutByte(byte(result.outcome)); result.next.ID != "" {
+				result.next.Encode(&w)
+			}
 			reply(w.Buffer)
 		},
 	})

@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/version"
 )
 
 const (
@@ -162,6 +163,9 @@ func (p *partition) activateEntry(e *entry) {
 
 // saveChange writes e, and starts what its new state needs.
 func (p *partition) saveChange(e *entry) {
+	if e.commitRun.first != 0 && p.service.Directory.GetClusterVersion() < version.Cluster6 {
+		e.commitRun = serialRange{}
+	}
 	e.updateTime = p.getUpdateTime()
 	p.noteUpdate(e)
 	p.activateEntry(e)

@@ -53,6 +53,16 @@ type state struct {
 	// ended is the last transaction with an outcome. Its groups are those that may lack the marker.
 	ended    transaction
 	isCommit bool // of ended
+	// commitRun is the latest transactions that committed in a row, for a group that has lost the marker of one. It is empty
+	// before version.Cluster6.
+	commitRun serialRange
+}
+
+// serialRange includes both bounds. It is empty if they are 0.
+type serialRange struct{ first, last uint64 }
+
+func (r serialRange) contains(serial uint64) bool {
+	return r.first != 0 && r.first <= serial && serial <= r.last
 }
 
 // environment is what the rules need from the node.
@@ -86,9 +96,16 @@ func (s *state) bumpEpoch(env environment, cause bumpCause) {
 
 // endOngoing requires that no marker is pending.
 func (s *state) endOngoing(isCommit bool) {
-	if s.isOngoing() {
-		s.ended, s.ongoing, s.isCommit = s.ongoing, transaction{}, isCommit
+	if !s.isOngoing() {
+		return
 	}
+	if isCommit {
+		if !s.commitRun.contains(s.ended.Serial) {
+			s.commitRun.first = s.ongoing.Serial
+		}
+		s.commitRun.last = s.ongoing.Serial
+	}
+	s.ended, s.ongoing, s.isCommit = s.ongoing, transaction{}, isCommit
 }
 
 // initProducer aborts the ongoing transaction, and fences its producer. expected is NoProducer for a new client.
@@ -199,9 +216,9 @@ func (s *state) abortForTimeout(env environment) {
 	s.endOngoing(false)
 }
 
-// fenceProducer follows a recovery, which may have lost later epochs. The caller lets the ongoing transaction time out.
+// fenceProducer follows a recovery, which may have lost later epochs and transactions. The caller lets the ongoing transaction time out.
 func (s *state) fenceProducer(env environment) {
-	s.producer, s.previous = Producer{ID: env.allocateProducerID()}, NoProducer
+	s.producer, s.previous, s.commitRun = Producer{ID: env.allocateProducerID()}, NoProducer, serialRange{}
 }
 
 // The tags of a record's value. They follow its fixed fields.
@@ -209,6 +226,7 @@ const (
 	previousTag = 1 + iota
 	ongoingTag
 	endedTag
+	commitRunTag // from version.Cluster6
 )
 
 // encode returns the value of the record whose key is the transactional ID.
@@ -233,6 +251,12 @@ func (s *state) encode() []byte {
 			field.PutBool(s.isCommit)
 		})
 	}
+	if s.commitRun.first != 0 {
+		w.PutField(commitRunTag, func(field *wire.Writer) {
+			field.PutUint(s.ended.Serial - s.commitRun.first)
+			field.PutUint(s.ended.Serial - s.commitRun.last)
+		})
+	}
 	return w.Buffer
 }
 
@@ -249,6 +273,8 @@ func decodeState(id string, value []byte) (state, error) {
 			s.ongoing = decodeTransaction(id, field)
 		case endedTag:
 			s.ended, s.isCommit = decodeTransaction(id, field), field.GetBool()
+		case commitRunTag:
+			s.commitRun = serialRange{s.ended.Serial - field.GetUint(), s.ended.Serial - field.GetUint()}
 		default:
 			field.Fail()
 		}

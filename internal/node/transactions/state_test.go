@@ -183,3 +183,29 @@ func TestCommitWithPendingMarkersIsAPlainCommitAlthoughTheNextTransactionHasBegu
 	s.ended.groups = nil
 	require.Equal(t, outcomeCommitBeforeNext, s.getOutcome(first))
 }
+
+func TestCoordinatorKnowsItsLatestRunOfCommits(t *testing.T) {
+	s := newTestState(t)
+	runTransaction := func(isCommit bool) replica.Transaction {
+		require.NoError(t, s.runEnd(s.begin(), isCommit, false))
+		return s.ended.Transaction
+	}
+	forgotten, aborted, first, second := runTransaction(true), runTransaction(false), runTransaction(true), runTransaction(true)
+	require.Equal(t, outcomeAbort, s.getOutcome(forgotten))
+	require.Equal(t, outcomeAbort, s.getOutcome(aborted))
+	require.Equal(t, outcomeCommit, s.getOutcome(first))
+	later := runTransaction(false)
+	require.Equal(t, outcomeCommitBeforeNext, s.getOutcome(second))
+	require.Equal(t, outcomeAbort, s.getOutcome(later))
+	runTransaction(true)
+	require.Equal(t, outcomeAbort, s.getOutcome(later))
+
+	// A run must not cover the transactions that a recovery has lost.
+	s.fenceProducer(s)
+	s.begin()
+	s.ongoing.Serial += 10
+	require.NoError(t, s.runEnd(s.producer, true, false))
+	lost := s.ended.Transaction
+	lost.Serial -= 5
+	require.Equal(t, outcomeAbort, s.getOutcome(lost))
+}
