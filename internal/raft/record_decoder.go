@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"pacelog/internal/delta"
 	"pacelog/internal/wire"
 )
 
@@ -13,7 +14,7 @@ type Record struct {
 	Term        uint64 // of a vote
 	CommitIndex uint64
 	Entries     []Entry
-	// HasUndecodableEntries means that Entries omits some, because every copy of their dictionary is lost.
+	// HasUndecodableEntries means that Entries omits some, because every copy of their dictionary is lost, and the entries of which it was made.
 	HasUndecodableEntries bool
 	// PreviousTerms are the terms of the log before Entries, without offsets. See Group.needsPreviousTerms.
 	PreviousTerms TermStarts
@@ -21,7 +22,24 @@ type Record struct {
 }
 
 // RecordDecoder decodes the records of one replica in the order of its WAL, without applying them.
-type RecordDecoder struct{ dictionaries dictionaries }
+type RecordDecoder struct {
+	dictionaries dictionaries
+	rebuilder    delta.Rebuilder
+}
+
+// expandEntry sets the data of the only element of entries, and reports whether that was possible.
+func (d *RecordDecoder) expandEntry(entries []Entry) (isDecoded bool) {
+	entry := &entries[0]
+	isDecoded = len(d.dictionaries.expandEntries(entries, math.MaxInt)) == 1
+	if !isDecoded && !entry.compressed.isColumnar {
+		entry.compressed.dictionary = d.rebuilder.FindDictionary(entry.compressed.encoded)
+		isDecoded = entry.compressed.dictionary != nil && len(d.dictionaries.expandEntries(entries, math.MaxInt)) == 1
+	}
+	if isDecoded && entry.Kind >= FirstUserEntry {
+		d.rebuilder.AddInput(entry.Data)
+	}
+	return isDecoded
+}
 
 // DecodeRecord returns a record whose entries alias the buffer of r.
 func (d *RecordDecoder) DecodeRecord(r *wire.Reader) (record Record, err error) {
@@ -34,7 +52,7 @@ func (d *RecordDecoder) DecodeRecord(r *wire.Reader) (record Record, err error) 
 		record.CommitIndex = r.GetUint()
 		entries := decodeEntries(r, r.GetUint(), nil)
 		for i := range entries {
-			if len(d.dictionaries.expandEntries(entries[i:i+1], math.MaxInt)) == 0 {
+			if !d.expandEntry(entries[i : i+1]) {
 				record.HasUndecodableEntries = true
 				continue
 			}
