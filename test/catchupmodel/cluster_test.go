@@ -33,8 +33,9 @@ type cluster struct {
 
 	groups           []ids.Group
 	seeds            []string
-	cumulativeShares []float64        // of the appends, by key
-	streams          []producerStream // by key
+	cumulativeShares []float64 // of the appends, by key
+	streams          map[streamKey]*producerStream
+	batchCount       uint64
 	recordCount      uint64
 	tracedLatencies  []time.Duration // since the last line of the trace
 	replayedBytes    int
@@ -69,7 +70,7 @@ func startCluster(tb testing.TB, s scenario, seed byte) *cluster {
 	c.clock.RunFor(2 * time.Second)
 	c.groups = first.GetCatalog().Topics[topic.Name].Groups
 	var total float64
-	c.streams = make([]producerStream, max(s.keyCount, s.groupCount))
+	c.streams = map[streamKey]*producerStream{}
 	for index := range cmp.Or(s.keyCount, s.groupCount) {
 		total += math.Pow(float64(index+1), -s.skew)
 		c.cumulativeShares = append(c.cumulativeShares, total)

@@ -38,6 +38,7 @@ func loadGeneratedScenario(tb testing.TB, seed uint64) (scenario, string) {
 		s.nodeCount, s.replicaCount, s.groupCount, s.tailCount = generated.NodeCount, generated.ReplicaCount, generated.GroupCount, generated.TailCount
 		s.topicConfig = map[string]string{controller.CleanupPolicySetting: "compact"}
 		maps.Copy(s.topicConfig, generated.TopicConfig)
+		s.producerCount, s.schedulingDelay = workload.ProducerCount, 300*time.Microsecond
 		s.keyCount, s.busyGroupCount, s.skew = workload.KeyCount, workload.GroupCount, *workload.Skew
 		s.recordBytes, s.randomBytes, s.batchRecordCount = workload.RecordBytes, workload.RecordBytes, workload.RecordsPerBatch
 		if generated.Payload == loadgen.Telemetry {

@@ -15,10 +15,25 @@ import (
 // acknowledgementBytes is the size of a response to an append, and about what a request adds to its batch.
 const acknowledgementBytes = 80
 
-// producerStream is the idempotent producer of one key. Its ID is 0 before its first batch.
+// maxInflightBatchCount is what a Kafka producer may have in flight to one partition.
+const maxInflightBatchCount = 5
+
+// producerStream is one idempotent producer in one group. Its ID is 0 before its first batch.
 type producerStream struct {
-	id       uint64
-	sequence uint32
+	id            uint64
+	sequence      uint32
+	inflightCount int
+	waiting       []waitingAppend
+}
+
+type waitingAppend struct {
+	records []batch.Record
+	done    func()
+}
+
+type streamKey struct {
+	producerIndex int
+	group         ids.Group
 }
 
 // stampBatch writes the producer fields of Kafka's batch header.
@@ -45,16 +60,50 @@ func (c *cluster) appendRecords(recordCount int, done func()) {
 		records[index] = batch.Record{Key: binary.AppendUvarint(nil, key), Value: make([]byte, c.recordBytes)}
 		_, _ = c.source.Read(records[index].Value[:c.randomBytes]) // never fails
 	}
-	group, data := c.groups[keyIndex%cmp.Or(c.busyGroupCount, c.groupCount)], batch.Build(records)
-	stream := &c.streams[keyIndex]
-	if c.isIdempotent && !c.isUnlimited {
-		stream.id = cmp.Or(stream.id, c.recordCount)
-		stream.stampBatch(data)
+	groupCount := cmp.Or(c.busyGroupCount, c.groupCount)
+	key := streamKey{keyIndex, c.groups[keyIndex%groupCount]}
+	if c.producerCount > 0 && c.producerCount != c.keyCount {
+		key.producerIndex = (keyIndex%groupCount + keyIndex/groupCount) % c.producerCount // as in the load generator
 	}
-	// After a refusal, the key continues with a new producer, so that no batch waits for a missing sequence number.
-	rebuild := func() batch.Batch { *stream = producerStream{}; return batch.Build(records) }
+	if c.streams[key] == nil {
+		c.streams[key] = &producerStream{}
+	}
 	c.pendingCount++
-	c.sendBatch(group, data, rebuild, func() { c.pendingCount--; done() })
+	c.streams[key].waiting = append(c.streams[key].waiting, waitingAppend{records, done})
+	c.sendWaitingAppends(key.group, c.streams[key])
+}
+
+// sendWaitingAppends merges single records that have waited for a batch in flight, as the load generator does.
+func (c *cluster) sendWaitingAppends(group ids.Group, stream *producerStream) {
+	const maxMergeCount = 64
+	for len(stream.waiting) > 0 && (c.producerCount == 0 || c.isUnlimited || stream.inflightCount < maxInflightBatchCount) {
+		merged := stream.waiting[:1]
+		if len(merged[0].records) == 1 {
+			merged = stream.waiting[:min(len(stream.waiting), maxMergeCount)]
+		}
+		stream.waiting = stream.waiting[len(merged):]
+		var records []batch.Record
+		for _, request := range merged {
+			records = append(records, request.records...)
+		}
+		data := batch.Build(records)
+		if c.isIdempotent && !c.isUnlimited {
+			c.batchCount++
+			stream.id = cmp.Or(stream.id, c.batchCount)
+			stream.stampBatch(data)
+		}
+		// After a refusal, the stream continues as a new producer, so that no batch waits for a missing sequence number.
+		rebuild := func() batch.Batch { stream.id, stream.sequence = 0, 0; return batch.Build(records) }
+		stream.inflightCount++
+		c.sendBatch(group, data, rebuild, func() {
+			stream.inflightCount--
+			for _, request := range merged {
+				c.pendingCount--
+				request.done()
+			}
+			c.sendWaitingAppends(group, stream)
+		})
+	}
 }
 
 func (c *cluster) getLeader(group ids.Group) *machine {

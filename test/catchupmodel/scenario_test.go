@@ -36,6 +36,7 @@ type scenario struct {
 	topicConfig             map[string]string // replaces retainBytes
 	// Key k belongs to group k modulo busyGroupCount. Both are groupCount by default.
 	keyCount, busyGroupCount      int
+	producerCount                 int // 0 for one per key, without a bound on its batches in flight
 	skew                          float64
 	recordBytes, tailCount        int
 	isIdempotent, hasRepeatedKeys bool
