@@ -36,12 +36,12 @@ func newPacer(fixedWindowBytes int64) pacer {
 	initial := window{bytes: initialWindowBytes, fixedBytes: fixedWindowBytes}
 	return pacer{
 		delays:        delayEstimator{byPeer: map[ids.Node]*pathDelay{}},
-		receiveWindow: initial, sendWindow: initial, replay: replayLimit{bytes: initialReplayBytes, idleTickCount: replayIdleTickCount},
+		receiveWindow: initial, sendWindow: initial, replay: replayLimit{bytes: minReplayBytes, idleTickCount: replayIdleTickCount, isRamping: true},
 	}
 }
 
 func (p *pacer) recordRoundTrip(now time.Duration, peer ids.Node, roundTrip time.Duration) {
-	p.delays.recordSample(now, peer, roundTrip, p.receiveWindow.isMinimal() && p.sendWindow.isMinimal())
+	p.delays.recordSample(now, peer, roundTrip, p.receiveWindow.isMinimal() && p.sendWindow.isMinimal() && p.replay.isMinimal())
 }
 
 func (p *pacer) takeReplayBytes(now time.Duration) int {
@@ -78,7 +78,7 @@ func (p *pacer) adjustLimits(now time.Duration, current load.Load, latencyFactor
 	p.receiveWindow.limitToThroughput(p.receiveRate.PerSecond, maxRequestQueueTime+2*(current.RoundTrip+p.delays.jitter), minRequestQueueBytes)
 
 	replayBudget := max(time.Duration(float64(current.Budget.Network)*latencyFactor), 1)
-	isBesideBackfill := p.sendRate.PerSecond > initialReplayBytes
+	isBesideBackfill := p.sendRate.PerSecond > spanReplayBytes
 	p.replay.adjustBytes(rawDelay, replayBudget, isBesideBackfill) // its bursts would be taken for jitter
 	p.egressRate.UpdateOverSecond(now, sentBytes+current.ClientBytes)
 	p.replay.raiseToThroughput(p.egressRate.PerSecond, current.Budget.Network, isBesideBackfill)

@@ -127,13 +127,13 @@ func TestReplayLimitFollowsBurstsOfQueueing(t *testing.T) {
 	require.EqualValues(t, minReplayBytes, adjustRepeatedly(30*time.Millisecond))
 }
 
-func TestReplayLimitReturnsToItsInitialSizeBesideABackfill(t *testing.T) {
+func TestReplayLimitReturnsToOneSpanBesideABackfill(t *testing.T) {
 	limit := replayLimit{bytes: maxReplayBytes}
 	for range 100 {
 		limit.idleTickCount = 0
 		limit.adjustBytes(0, 4*time.Millisecond, true)
 	}
-	require.InEpsilon(t, initialReplayBytes, limit.bytes, 2*replayGain)
+	require.InEpsilon(t, spanReplayBytes, limit.bytes, 2*replayGain)
 }
 
 func TestReplayLimitStaysAtWhatTheLinkHasCarried(t *testing.T) {
