@@ -64,3 +64,11 @@ func (s *sender) getLongestWait(now time.Duration) (longest time.Duration) {
 
 // CountWaitingReceivers returns how many peers this node serves in a backfill that has waited for its disk.
 func (e *Engine) CountWaitingReceivers() int { return e.sender.diskLimit.receiverCount }
+
+// getDiskWait returns the result of getLongestWait while a read is pending, and otherwise 0.
+func (s *sender) getDiskWait(now time.Duration) time.Duration {
+	if len(s.pendingReads) == 0 {
+		return 0
+	}
+	return s.getLongestWait(now)
+}

@@ -149,6 +149,7 @@ func (e *Engine) HandleTick(current load.Load) {
 	e.pacer.adjustLimits(now, current, e.walDisk.GetLatencyFactor(), e.sender.sentBytes, e.receiver.totals.ReceivedBytes, e.receiver.areDisksBacklogged())
 	e.receiver.handleTick(now)
 	e.sender.handleTick(now)
+	e.walDisk.ObserveBackfillWait(e.sender.getDiskWait(now))
 	e.sender.reportLateness(now, e.walDisk)
 }
 

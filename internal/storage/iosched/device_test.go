@@ -135,6 +135,9 @@ func (n *testNode) saturateClass(class Class) {
 	for range 12 {
 		submitJob()
 	}
+	if class == BackfillRead {
+		n.scheduler.ObserveBackfillWait(time.Second)
+	}
 }
 
 func (n *testNode) getBytes(class Class) float64 {

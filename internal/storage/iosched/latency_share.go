@@ -30,8 +30,10 @@ type latencyShare struct {
 	tickTime, commitTime, writeTime time.Duration // of the latest of each
 }
 
-// GetLatencyFactor returns the part of the usual latency budget that late commits have left, up to 1.
-func (s *Scheduler) GetLatencyFactor() float64 { return min(s.latency.share/initialLatencyShare, 1) }
+// GetLatencyFactor returns the part of the usual latency budget that is in use, up to 1.
+func (s *Scheduler) GetLatencyFactor() float64 {
+	return min(s.getLatencyShare()/initialLatencyShare, 1)
+}
 
 // observeLateness takes the result of lateness.getExcess.
 func (l *latencyShare) observeLateness(now time.Duration, excess float64, hasCommits bool) {

@@ -2,7 +2,8 @@
 //
 // A model (model.go) predicts each operation's device time from costs that it learns from completed ones. Jobs fill the
 // time until the next WAL write (window.go), whose period follows from the cost of a sync (wal.go). Classes share that time
-// by weight (dispatch.go). Late commits bound it (allowance.go).
+// by weight (dispatch.go). Late commits bound it (allowance.go), and appends
+// give up latency only to work that lags (latency_demand.go).
 // Behind a token bucket, writes also stay below its rate (throttle.go). See journal/device-time.md.
 package iosched
 
@@ -62,6 +63,7 @@ type Scheduler struct {
 	wasBackfilling bool
 	lateness       lateness
 	latency        latencyShare
+	demand         latencyDemand
 	allowance      allowance
 	status         Status
 
@@ -89,7 +91,7 @@ type Scheduler struct {
 // New returns an idle scheduler.
 func New(eventLoop loop.Loop) *Scheduler {
 	s := &Scheduler{loop: eventLoop, model: model{device: initialDevice}, wakeupTime: never, clockTime: eventLoop.Now()}
-	s.latency.share, s.allowance.share = initialLatencyShare, 1
+	s.latency.share, s.demand.maxShare, s.allowance.share = initialLatencyShare, initialLatencyShare, 1
 	s.updateWeights()
 	s.ObserveLoad(load.Load{Budget: load.DivideTarget(defaultLatencyTarget)})
 	return s
@@ -118,7 +120,8 @@ func (s *Scheduler) ObserveLoad(current load.Load) {
 		s.allowance.share, s.latency.share = max(s.allowance.share, backfillStartAllowance), max(s.latency.share, backfillStartLatencyShare)
 	}
 	s.wasBackfilling = isBackfilling
-	excess, hasCommits := s.shared.combineExcess(now, s.lateness.getExcess(now, current.Commits, isBackfilling, s.latency.share), current.Commits.Total)
+	excess, hasCommits := s.shared.combineExcess(now, s.lateness.getExcess(now, current.Commits, isBackfilling, s.getLatencyShare()), current.Commits.Total)
+	s.demand.adjustMaxShare(min(now-s.latency.tickTime, maxObservedTime), s.hasDemand(now))
 	s.latency.observeLateness(now, excess, hasCommits)
 	s.allowance.observeLateness(now, excess)
 	s.load, s.budget = current, current.GetDiskBudget()
@@ -169,6 +172,6 @@ func (s *Scheduler) GetStatus() Status {
 	status := s.status
 	status.ReadBytesPerSecond, status.WriteBytesPerSecond = s.model.device.BytesPerSecond, s.GetDevice().BytesPerSecond
 	status.WALBaseline, status.WALSpacing, status.StallCount = s.wal.meanTime+s.wal.ambientDelay, s.getWALPeriod(), s.throttle.cutCount
-	status.LatencyShare, status.Allowance = s.latency.share, s.allowance.share
+	status.LatencyShare, status.Allowance = s.getLatencyShare(), s.allowance.share
 	return status
 }

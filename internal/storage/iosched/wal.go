@@ -88,7 +88,7 @@ func (s *Scheduler) getNextWALTime() time.Duration {
 // for at most that period, the jobs that overrun it, and the write.
 func (s *Scheduler) getBusyWALPeriod() time.Duration {
 	syncTime := s.model.device.SyncTime + s.model.device.RequestTime
-	maxPeriod := min(scaleDuration(s.budget.Target, s.latency.share)-s.getOverrunTime()-s.wal.meanTime,
+	maxPeriod := min(scaleDuration(s.budget.Target, s.getLatencyShare())-s.getOverrunTime()-s.wal.meanTime,
 		scaleDuration(s.load.Budget.Target, maxPeriodShare*s.load.GetDiskFactor()))
 	maxPeriod = max(maxPeriod, min(scaleDuration(syncTime, 1/maxSyncShare), scaleDuration(s.budget.Target, minPeriodShare)))
 	return min(scaleDuration(syncTime, s.load.GetDiskFactor()/s.getSyncShare()), maxPeriod)
