@@ -139,6 +139,9 @@ func (e *Engine) GetBaseRoundTrip() time.Duration {
 	return e.pacer.delays.getBaseRoundTrip(e.loop.Now())
 }
 
+// GetLinkDelay returns load.Load.LinkDelay.
+func (e *Engine) GetLinkDelay() time.Duration { return e.pacer.delays.getQueueDelay(e.loop.Now()) }
+
 // TakeReplayBytes returns how many bytes of old records one response to a consumer may hold, since
 // those share the link with live traffic as backfill does.
 func (e *Engine) TakeReplayBytes() int { return e.pacer.takeReplayBytes(e.loop.Now()) }

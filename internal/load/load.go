@@ -43,6 +43,8 @@ type Load struct {
 	Backlog float64
 	// RoundTrip is the typical one to a peer without queueing, or 0 without live traffic.
 	RoundTrip time.Duration
+	// LinkDelay is what queues add to RoundTrip now.
+	LinkDelay time.Duration
 	// ClientBytes counts the records that the node has appended as a leader or served, and so has sent.
 	ClientBytes int64
 	Redundancy  Redundancy
@@ -60,7 +62,7 @@ type CommitCounts struct {
 // NearTargetShare leaves room for the variation of a p99 between windows.
 const NearTargetShare = 0.8
 
-// RecordCommit takes the latency of an append, including the client's round trip.
+// RecordCommit takes the latency of an append as its client sees it.
 func (c *CommitCounts) RecordCommit(latency, target time.Duration) {
 	c.Total++
 	if float64(latency) > NearTargetShare*float64(target) {

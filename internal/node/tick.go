@@ -51,7 +51,7 @@ func (n *Node) tick() {
 	n.health.UpdateWALPriority(latencyTarget)
 	n.process.Load = load.Load{
 		Budget: load.DivideTarget(latencyTarget), LoopDelay: lateness, QueueDelay: n.appends.GetQueueDelay(),
-		Backlog: n.health.GetHealth().Pressure, RoundTrip: n.catchUp.GetBaseRoundTrip(),
+		Backlog: n.health.GetHealth().Pressure, RoundTrip: n.catchUp.GetBaseRoundTrip(), LinkDelay: n.catchUp.GetLinkDelay(),
 		Redundancy: n.backfill.GetRedundancy(), Commits: n.admission.TakeCommitCounts(), Device: n.scheduler.GetDevice(),
 		ClientBytes: n.process.Counters.AppendBytes + n.process.Counters.ReadBytes,
 	}

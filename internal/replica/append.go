@@ -22,6 +22,8 @@ type Outcome struct {
 	IsDuplicate bool
 	// IsVerified means that ErrDuplicate holds even if retention or compaction has removed the records to compare.
 	IsVerified bool
+	// WindowFullTime, unless 0, is since when the producer has needed this answer to send another batch.
+	WindowFullTime time.Duration
 }
 
 // Completer receives the outcome of a proposal exactly once.
@@ -167,6 +169,9 @@ func (r *Replica) Propose(p *Proposal, checked *Deduplication) {
 	kind, data := encodeBatchEntry(p.Batch, p.Named)
 	entry := raft.Entry{Kind: kind, Time: r.host.GetAppendTime().UnixMilli(), Owner: p.Owner, Data: data, Fingerprint: uint64(checked.fingerprint)}
 	index := r.proposeWithDraft(entry, p.Draft)
+	if p.Named == nil {
+		r.markFullWindow(checked.known)
+	}
 	r.recordPending(p.Batch, &checked.incoming, index)
 	r.waiters = append(r.waiters, waiter{index, term, p.Deadline, Outcome{BaseOffset: offset}, true, p.Completer})
 }

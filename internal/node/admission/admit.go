@@ -98,7 +98,6 @@ func (c *Controller) ReleaseTicket(g *group.Group, ticket Ticket, latency time.D
 	}
 	if isCommitted {
 		c.window.recordCommit(c.Now(), int(ticket), latency)
-		c.commits.RecordCommit(latency+c.Load.RoundTrip, c.Load.Budget.Target)
 	}
 	c.addTicketBytes(g, -int(ticket))
 }

@@ -90,6 +90,7 @@ type Admission interface {
 	HasOvertakingRoom() bool
 	GetDrainRate() float64
 	IssueTicket(g *group.Group, demand admission.Demand) admission.Ticket
+	CountCommit(proposeTime, windowFullTime time.Duration)
 	ReleaseTicket(g *group.Group, ticket admission.Ticket, latency time.Duration, isCommitted bool)
 }
 

@@ -53,6 +53,8 @@ func (f *dispatchFixture) IssueTicket(*group.Group, admission.Demand) admission.
 	return 1
 }
 
+func (f *dispatchFixture) CountCommit(_, _ time.Duration) {}
+
 func (f *dispatchFixture) ReleaseTicket(_ *group.Group, ticket admission.Ticket, _ time.Duration, _ bool) {
 	f.ticketCount -= int(ticket)
 }

@@ -36,6 +36,7 @@ func (h *retryHost) GetClusterVersion() version.Cluster {
 func (h *retryHost) GetCatalog() *controller.Catalog                                 { return h.catalog }
 func (*retryHost) RequestRoom(int) (bool, time.Duration)                             { return true, 0 }
 func (*retryHost) ReleaseTicket(*group.Group, admission.Ticket, time.Duration, bool) {}
+func (*retryHost) CountCommit(_, _ time.Duration)                                    {}
 func (h *retryHost) ConfirmLeader(_ ids.Group, done func(*group.Group, error))       { done(h.group, nil) }
 
 func (h *retryHost) CompareStoredBatch(_ *group.Group, _ batch.Batch, _ bool, _ int64, _ time.Duration, done func(error)) {

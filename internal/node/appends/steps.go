@@ -292,6 +292,9 @@ func (s *Service) isElectionExpected(g *group.Group) bool {
 func (r *Request) sendAnswer(outcome replica.Outcome) {
 	state := r.group.GetState()
 	r.service.Admission.ReleaseTicket(r.group, r.ticket, r.service.Now()-r.proposeTime, outcome.Err == nil)
+	if r.ticket != 0 && outcome.Err == nil {
+		r.service.Admission.CountCommit(r.proposeTime, outcome.WindowFullTime)
+	}
 	r.ticket = 0
 	r.Stream.recordAnswer(r.getCost(), r.service.Now())
 	if outcome.Err != nil && !errors.Is(outcome.Err, r.Refusal) {
