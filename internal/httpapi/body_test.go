@@ -110,9 +110,25 @@ func TestStalledTailYieldsItsMemoryToARead(t *testing.T) {
 		leader.sendPost(appendPath, value).requireOK()
 	}
 	leader.openSocket("GET " + tailPath + "?offset=0 HTTP/1.1\r\nHost: localhost\r\n\r\n")
-	for deadline := time.Now().Add(conditionTimeout); leader.config.Memory.Responses.GetUsage().RevocationCount == 0; {
-		require.True(t, time.Now().Before(deadline), "the tail was not revoked")
-		require.True(t, strings.Contains(leader.sendGet(readPath+"?limit=1&timeout_ms=30000").requireOK(), value))
+	// A pause of this process makes a read a stalled transfer too, so its revocation does not count.
+	const gracePeriod = 250 * time.Millisecond
+	revokedReadCount := 0
+	for deadline := time.Now().Add(conditionTimeout); leader.config.Memory.Responses.GetUsage().RevocationCount <= revokedReadCount; {
+		startTime := time.Now()
+		require.True(t, startTime.Before(deadline), "the tail was not revoked")
+		var body []byte
+		response, err := http.Get("http://" + leader.address + readPath + "?limit=1&timeout_ms=30000")
+		if err == nil {
+			body, err = io.ReadAll(response.Body)
+			response.Body.Close()
+			require.Equal(t, http.StatusOK, response.StatusCode)
+		}
+		if err != nil {
+			require.GreaterOrEqual(t, time.Since(startTime), gracePeriod, "a read without a pause failed: %v", err)
+			revokedReadCount++
+			continue
+		}
+		require.True(t, strings.Contains(string(body), value))
 	}
 
 	holder := leader.config.Memory.ForwardedReads.NewReservation(nil)
