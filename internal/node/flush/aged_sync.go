@@ -1,6 +1,7 @@
 package flush
 
 import (
+	"math"
 	"time"
 
 	"pacelog/internal/node/group"
@@ -47,4 +48,14 @@ func (q *Flusher) isAgedSyncDue(g *group.Group) bool {
 
 func hasErasureDeadline(g *group.Group) bool {
 	return g.Config != nil && g.Config.Compact && g.Config.MaxCompactionLagMillis > 0
+}
+
+// requestErasure covers the batches that the WAL has got since the last call, or may still get with a base. The first call
+// covers those of an earlier process, or from before the topic had this deadline.
+func (q *Flusher) requestErasure(g *group.Group) {
+	f, offset, lagMillis := getState(g), g.GetState().NextOffset, g.Config.MaxCompactionLagMillis
+	if offset != f.erasureOffset || g.GetRecentBytes() > 0 || offset > 0 && lagMillis != f.erasureLagMillis {
+		f.erasureOffset, f.erasureLagMillis = offset, lagMillis
+		q.WAL.RequestErasure(time.Duration(min(lagMillis, math.MaxInt32)) * time.Millisecond)
+	}
 }

@@ -1,6 +1,8 @@
 package flush
 
 import (
+	"time"
+
 	"pacelog/internal/leadership"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/walwriter"
@@ -29,6 +31,7 @@ type WAL interface {
 	GetSteadyRate() float64
 	GetSyncedSequence() uint64
 	IsRetaining() bool
+	RequestErasure(maxLag time.Duration)
 }
 
 // Disk is implemented by diskspace.Monitor.

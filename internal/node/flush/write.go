@@ -75,6 +75,8 @@ type groupState struct {
 
 	cachedOffset, markOffset int64
 	markTime                 time.Duration
+	// The log end and the maximum lag at the last call of WAL.RequestErasure.
+	erasureOffset, erasureLagMillis int64
 }
 
 // ResetFlushBacklog precedes the calls of TickFlush for all active replicas, which add up queuedBytes and unsynced.
@@ -114,6 +116,7 @@ func (q *Flusher) TickFlush(g *group.Group) {
 	isPinOld, maxCopyBytes := g.IsPinOld(), q.Limits.CopyBytes
 	if hasErasureDeadline(g) {
 		maxCopyBytes = 0 // a copy in a later WAL file could be retained beyond the deadline
+		q.requestErasure(g)
 	}
 	switch {
 	case f.needsSync:

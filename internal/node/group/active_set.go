@@ -164,7 +164,7 @@ func (t *Table) ActivateQueuedGroups(maxCount int) (hasMore bool) {
 // ExpireTimers activates the replicas whose deadline or sweep has come, and up to maxPinCount of those that keep more of the WAL
 // than its target.
 func (t *Table) ExpireTimers(maxPinCount int) {
-	now, tickCount, minPosition := t.Now(), t.GetTickCount(), t.WAL.GetPosition()-t.WAL.GetTargetBytes()
+	now, tickCount, minPosition := t.Now(), t.GetTickCount(), max(t.WAL.GetPosition()-t.WAL.GetTargetBytes(), t.WAL.GetErasurePosition())
 	t.active.oldestPin = walwriter.Pin{Sequence: math.MaxUint64}
 	for _, s := range t.shards {
 		for index := len(s.activity.timers) - 1; index >= 0; index-- {

@@ -26,6 +26,7 @@ type Dependencies struct {
 // WAL is implemented by walwriter.Writer.
 type WAL interface {
 	RecordWriter
+	GetErasurePosition() int64
 	GetOpenPin() walwriter.Pin
 	GetOpenSequence() uint64
 	GetPosition() int64

@@ -118,5 +118,6 @@ func (g *Group) ActivateSyncBase() {
 
 // IsPinOld reports that the replica keeps too much of the WAL, and needs a new base.
 func (g *Group) IsPinOld() bool {
-	return float64(g.table.WAL.GetPosition()-g.Pin.Position) > g.rebaseShare*float64(g.table.WAL.GetTargetBytes())
+	return float64(g.table.WAL.GetPosition()-g.Pin.Position) > g.rebaseShare*float64(g.table.WAL.GetTargetBytes()) ||
+		g.Pin.Position < g.table.WAL.GetErasurePosition()
 }

@@ -90,6 +90,7 @@ type WAL interface {
 	SampleRates()
 	StartWriter(log *wal.Log, decoder *walwriter.Decoder, nodePin walwriter.Pin)
 	SetRebaseBytes(byteCount int64)
+	TickErasure()
 	UpdateLimits(oldestPin walwriter.Pin, unsyncedBytes int64, isDiskFull bool)
 }
 

@@ -132,6 +132,7 @@ func (d *Driver) TickWAL() {
 	}
 	d.WAL.SetRebaseBytes(d.Flusher.GetRebaseBytes())
 	d.WAL.UpdateLimits(oldestPin, d.Flusher.GetUnsyncedBytes(), d.Disk.IsFull())
+	d.WAL.TickErasure()
 	d.Scheduler.SetPressure(iosched.Flush, max(2*d.WAL.GetPressure(), d.Flusher.GetFlushPressure()))
 }
 

@@ -102,7 +102,8 @@ func (w *Writer) SampleRates() {
 
 // IsNodeStateDue reports that nodePin keeps too much of the log.
 func (w *Writer) IsNodeStateDue() bool {
-	return w.position-w.nodePin.Position > w.GetTargetBytes()/2 && w.nodePin.Sequence <= w.syncedSequence
+	isOld := w.position-w.nodePin.Position > w.GetTargetBytes()/2 || w.nodePin.Position < w.GetErasurePosition()
+	return isOld && w.nodePin.Sequence <= w.syncedSequence
 }
 
 // UpdateLimits lets the next write release everything before oldestPin, and decides whether the log is full.

@@ -37,6 +37,7 @@ type Writer struct {
 	omitted            omittedBytes
 	retention          retention
 	extension          extension
+	erasure            erasure
 	writeStart         time.Duration
 	groupWriteStart    time.Duration // of the last write with a replica's record
 	writeError         error         // of the last attempt

@@ -75,6 +75,7 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 	layout := writeLayout{partOffsets: w.writingPartOffsets}
 	var err error
 	log, payload, shouldRetain := w.log, w.writing, w.IsRetaining()
+	erasing := w.planErasureStep(releaseBefore)
 	w.Scheduler.ObserveWALStart()
 	w.Loop.Go(func() {
 		if shouldRetain {
@@ -86,6 +87,9 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 		start := w.Loop.Now()
 		usage, err = log.Append(payload, releaseBefore)
 		duration, freeBytes = w.Loop.Now()-start, log.GetFreeBytes()
+		if err == nil && erasing.isDue {
+			usage.Add(w.runErasureStep(log, &erasing))
+		}
 	}, func() {
 		w.Scheduler.ObserveWALDone(usage)
 		if err != nil && w.writeError == nil {
@@ -109,6 +113,9 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 			}
 			w.retention.addWrite(layout, shouldRetain, releaseBefore)
 			w.retention.observeLog(log)
+			if erasing.isDue {
+				w.finishErasureStep(erasing)
+			}
 			w.Events.HandleWALWriteEnd(duration)
 			w.compressor.observeWrite(len(payload), shouldCompress && len(payload) == len(w.writing))
 			w.finishWrite()

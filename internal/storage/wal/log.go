@@ -43,6 +43,7 @@ type Log struct {
 	buffer        []byte
 	releasedFiles []int      // see TakeReleasedFiles
 	extension     *Extension // from its plan until FinishExtension
+	erasure       erasure
 }
 
 // Create makes an empty log in directory, durably, replacing any log there. It may be repeated after a crash.

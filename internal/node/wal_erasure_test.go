@@ -1,0 +1,55 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pacelog/internal/controller"
+)
+
+func TestWALMeetsTheErasureDeadline(t *testing.T) {
+	t.Parallel()
+	const maxLag = 16 * time.Second
+	lagSetting := map[string]string{"max.compaction.lag.ms": fmt.Sprint(maxLag.Milliseconds())}
+	for _, variant := range []string{"idle", "steady appends", "restart", "later setting"} {
+		t.Run(variant, func(t *testing.T) {
+			t.Parallel()
+			s := newScenarioWithTimedDisks(t, 100<<20)
+			other := s.createTopicWithConfig("other", 1, nil)[0]
+			config := map[string]string{"cleanup.policy": "compact"}
+			if variant != "later setting" {
+				config["max.compaction.lag.ms"] = lagSetting["max.compaction.lag.ms"]
+			}
+			id := s.createTopicWithConfig("erased", 1, config)[0]
+			s.appendRandomValue(other, "key", "unrelated")
+			s.appendRandomValue(id, "key", "secret")
+			require.True(t, isTextStored(t, s.leader.fs.Clone(), "secret"))
+			s.appendRandomValue(id, "key", "replacement")
+			deadline := s.scheduler.Now() + maxLag
+			switch variant {
+			case "steady appends":
+				for s.scheduler.Now() < deadline {
+					s.appendRandomValue(id, "other key", "other")
+					s.runFor(200 * time.Millisecond)
+				}
+			case "restart":
+				s.restartAllMembers()
+			case "later setting":
+				s.leader.executeCommand(t, controller.Command{AlterTopic: &controller.AlterTopic{Name: "erased", SetConfig: lagSetting}})
+			}
+			s.runFor(max(0, deadline-s.scheduler.Now()))
+			for _, m := range s.members {
+				require.False(t, isTextStored(t, m.fs.Clone(), "secret"), "node %d", m.id)
+				require.True(t, isTextStored(t, m.fs.Clone(), "unrelated"), "node %d", m.id)
+			}
+			if variant == "idle" {
+				position := s.leader.node.wal.GetOpenSequence()
+				s.runFor(maxLag)
+				require.LessOrEqual(t, s.leader.node.wal.GetOpenSequence()-position, uint64(2*maxLag/time.Second), "the rounds go on")
+			}
+		})
+	}
+}
