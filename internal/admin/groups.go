@@ -120,9 +120,10 @@ func (s *Service) describeCatalogGroup(ctx context.Context, catalog *controller.
 }
 
 type transferRequest struct {
-	Group  ids.Group `json:"group"`
-	Target ids.Node  `json:"target"`
-	Force  bool      `json:"force"`
+	Group  ids.Group   `json:"group"`
+	Target ids.Node    `json:"target"`
+	Force  bool        `json:"force"`
+	Access *callAccess `json:"access,omitempty"`
 }
 
 var transferMethod = method[transferRequest, api.Empty]{"admin.transfer-leader", transport.Control, commandTimeout}
@@ -156,7 +157,7 @@ func (s *Service) transferGroup(ctx context.Context, catalog *controller.Catalog
 			return &api.TransferResponse{PreviousLeader: target, Leader: target}, nil
 		}
 	}
-	previous, err := transferMethod.callLeader(ctx, s, group.ID, transferRequest{Group: group.ID, Target: target, Force: body.Force})
+	previous, err := transferMethod.callLeader(ctx, s, group.ID, transferRequest{Group: group.ID, Target: target, Force: body.Force, Access: s.describeAccess(ctx, "")})
 	if err != nil {
 		return nil, fmt.Errorf("transfer group %s: %w", group.GetName(), err)
 	}
@@ -171,5 +172,8 @@ func (s *Service) transferGroup(ctx context.Context, catalog *controller.Catalog
 }
 
 func (s *Service) transferLocalLeader(ctx context.Context, request transferRequest) (*api.Empty, error) {
+	if err := s.checkAccess(request.Access); err != nil {
+		return nil, err
+	}
 	return &api.Empty{}, awaitError(ctx, func(done func(error)) { s.node.TransferLeader(request.Group, request.Target, request.Force, done) })
 }

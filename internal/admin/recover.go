@@ -17,15 +17,23 @@ import (
 var (
 	// Releases before 0.5.0 describe a damaged copy differently, under another method, so none takes part in a recovery.
 	copiesMethod  = method[ids.Group, node.GroupCopies]{"admin.group_copies", transport.Bulk, commandTimeout}
-	recoverMethod = method[node.RecoveryRequest, api.Empty]{"admin.recover", transport.Control, 10 * commandTimeout}
+	recoverMethod = method[recoverRequest, api.Empty]{"admin.recover", transport.Control, 10 * commandTimeout}
 )
+
+type recoverRequest struct {
+	node.RecoveryRequest
+	Access *callAccess `json:"access,omitempty"`
+}
 
 func (s *Service) getLocalCopies(ctx context.Context, group ids.Group) (*node.GroupCopies, error) {
 	return node.Await(ctx, func(done func(*node.GroupCopies)) { s.node.GetGroupCopies(group, done) })
 }
 
-func (s *Service) recoverLocalGroup(ctx context.Context, request node.RecoveryRequest) (*api.Empty, error) {
-	return &api.Empty{}, awaitError(ctx, func(done func(error)) { s.node.RecoverGroup(request, done) })
+func (s *Service) recoverLocalGroup(ctx context.Context, request recoverRequest) (*api.Empty, error) {
+	if err := s.checkAccess(request.Access); err != nil {
+		return nil, err
+	}
+	return &api.Empty{}, awaitError(ctx, func(done func(error)) { s.node.RecoverGroup(request.RecoveryRequest, done) })
 }
 
 func (s *Service) recoverGroup(request *http.Request, body *api.RecoverRequest) (*api.Recovery, error) {

@@ -65,7 +65,7 @@ func (s *Service) runRecovery(ctx context.Context, source ids.Node, request *nod
 		return isRecovered() && !slices.ContainsFunc(request.Participants, func(id ids.Node) bool { return nodes[id] == nil })
 	}
 	timeout := leaderTimeout
-	_, err := recoverMethod.call(ctx, s, source, *request)
+	_, err := recoverMethod.call(ctx, s, source, recoverRequest{*request, s.describeAccess(ctx, "")})
 	if err != nil {
 		if len(request.Participants) == 0 || toAPIError(err).Code != api.CodeOutcomeUnknown {
 			return err

@@ -171,6 +171,7 @@ type compactRequest struct {
 	IsDefault bool `json:"is_default,omitempty"`
 	// Version refuses any other compaction once a later command has named the topic. Release 0.4.0 omits and ignores it.
 	Version *controller.Version `json:"version,omitempty"`
+	Access  *callAccess         `json:"access,omitempty"`
 }
 
 var compactMethod = method[compactRequest, api.Empty]{"admin.compact", transport.Control, commandTimeout}
@@ -210,7 +211,7 @@ func (s *Service) compactTopic(request *http.Request, body *api.CompactRequest) 
 				return ctx.Err()
 			}
 			groupCompaction := compaction
-			groupCompaction.Group = group
+			groupCompaction.Group, groupCompaction.Access = group, s.describeAccess(ctx, topic.Name)
 			if _, err := compactMethod.callLeader(ctx, s, group, groupCompaction); err != nil {
 				return newError(api.CodeOutcomeUnknown, "compact group %s: %v; other groups may have been compacted", catalog.Groups[group].GetName(), err)
 			}
@@ -236,6 +237,9 @@ func (s *Service) compactLocalGroup(ctx context.Context, request compactRequest)
 			config := s.node.GetGroupConfig(catalog.Topics[placement.Topic], request.Group)
 			request.RetainBytes = max(request.RetainBytes, config.CompactionRetainBytes)
 		}
+	}
+	if err := s.checkAccess(request.Access); err != nil {
+		return nil, err
 	}
 	return &api.Empty{}, awaitError(ctx, func(done func(error)) { s.node.CompactGroup(request.Group, request.RetainBytes, done) })
 }

@@ -9,6 +9,7 @@ import (
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/version"
 )
 
 // newAuthenticatedScenario has the user "operator" with operatorACL, and nodes that all admit logins.
@@ -146,4 +147,21 @@ func TestStopBeforeARecoveryCompletesNoRevocation(t *testing.T) {
 	require.True(t, survivor.node.GetCatalog().GetProcess(restarted.id).IsStopped)
 	unconfirmed := []ids.Node{min(leader.id, restarted.id), max(leader.id, restarted.id)}
 	require.ErrorContains(t, survivor.tryCommand(t, controller.Command{RemoveACL: &operatorACL}), fmt.Sprint("nodes ", unconfirmed))
+}
+
+// A leader without authentication skips unreachable nodes, as one of release 0.4.0 does.
+func TestRevocationUnderAnEarlierLeaderNamesAnUnreachableNode(t *testing.T) {
+	t.Parallel()
+	s := newScenarioOfLastRelease(t)
+	s.leader.createOperator(t)
+	_, sender, isolated := s.getMetadataRoles()
+	s.hasAuthentication = true
+	s.restartWithVersion(version.NewestCluster, sender)
+	s.isBlocked = func(a, _ *testMember) bool { return a == isolated }
+	s.runFor(3 * time.Second)
+	revocation := newRevocations(t)["password"]
+	requireUnconfirmedBy(t, isolated, sender.tryCommand(t, revocation))
+	s.isBlocked = nil
+	s.runFor(3 * time.Second)
+	require.NoError(t, sender.tryCommand(t, revocation))
 }

@@ -27,7 +27,9 @@ type commandRequest struct {
 	attemptVersion controller.Version
 	// mayHaveRun is set once an attempt has had no outcome. Later attempts keep its version, so at most one runs.
 	mayHaveRun bool
-	done       func(error)
+	// needsNodeConfirmation is set once an attempt before version.Cluster5 may revoke access.
+	needsNodeConfirmation bool
+	done                  func(error)
 }
 
 func (r *commandRequest) startAttempt() {
@@ -98,8 +100,22 @@ func (r *commandRequest) handleReply(reply commandReply) {
 				r.command.HandleVersion(next, reply.IsLastStep)
 			}
 		}
-		s.completeCommand(reply, r.deadline, r.done)
+		r.completeCommand(reply)
 	}
+}
+
+// completeCommand confirms a revocation itself while the metadata leader may be of release 0.4.0, which skips unreachable nodes.
+func (r *commandRequest) completeCommand(reply commandReply) {
+	s := r.service
+	if !r.needsNodeConfirmation || reply.IsUnknown || reply.Refusal != nil && reply.Refusal.Code != controller.CodeNotFound {
+		s.completeCommand(reply, r.deadline, r.done)
+		return
+	}
+	deadline := min(s.Now()+propagationTimeout, r.deadline-propagationDeadlineMargin)
+	s.awaitNodes(reply, true, r.command.MayRevokeCertificates(), deadline, func(unconfirmed unconfirmedError) {
+		reply.IsUnknown, reply.Unconfirmed = unconfirmed != "", unconfirmed
+		s.completeCommand(reply, r.deadline, r.done)
+	})
 }
 
 func (r *commandRequest) isAbandoned() bool {

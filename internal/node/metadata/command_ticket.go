@@ -80,6 +80,7 @@ func (r *commandRequest) sendWithTicket() {
 				return
 			}
 			s.publishCommandVersion()
+			r.needsNodeConfirmation = r.needsNodeConfirmation || s.Config.HasAuthentication && s.GetCatalog().MayRevokeAccess(&r.command)
 			command := r.buildAttempt()
 			command.Ticket = &ticket{Term: issued.Term, Number: issued.TicketNumber}
 			if refusal := s.GetCatalog().CheckVersion(s.GetCommandVersion(), &command.Command); refusal != nil {

@@ -27,22 +27,27 @@ func (s *Service) awaitAccessChange(committed commandReply, isRevocation, revoke
 			done(unconfirmed)
 			return
 		}
-		required := s.getReplyVersion(committed)
-		s.awaitPublication(required, s.GetCatalog().GetNodeIDs(), s.Now()+propagationTimeout, func(lagging, unreachable []ids.Node) {
-			if isRevocation && s.Config.HasAuthentication {
-				lagging = append(lagging, slices.DeleteFunc(unreachable, func(id ids.Node) bool { return s.hasEndedLogins(id, required, revokesCertificates) })...)
-			}
-			slices.Sort(lagging)
-			switch {
-			case len(lagging) == 0:
-				done("")
-			case isRevocation:
-				done(unconfirmedError(fmt.Sprintf("the change is committed, but nodes %v have not confirmed it, and may accept the previous access; "+
-					"repeat the command once they are reachable or decommissioned", lagging)))
-			default:
-				done(unconfirmedError(fmt.Sprintf("the change is committed, but nodes %v have not applied it yet", lagging)))
-			}
-		})
+		s.awaitNodes(committed, isRevocation, revokesCertificates, s.Now()+propagationTimeout, done)
+	})
+}
+
+// awaitNodes is the part of awaitAccessChange that any node can do.
+func (s *Service) awaitNodes(committed commandReply, isRevocation, revokesCertificates bool, deadline time.Duration, done func(unconfirmedError)) {
+	required := s.getReplyVersion(committed)
+	s.awaitPublication(required, s.GetCatalog().GetNodeIDs(), deadline, func(lagging, unreachable []ids.Node) {
+		if isRevocation && s.Config.HasAuthentication {
+			lagging = append(lagging, slices.DeleteFunc(unreachable, func(id ids.Node) bool { return s.hasEndedLogins(id, required, revokesCertificates) })...)
+		}
+		slices.Sort(lagging)
+		switch {
+		case len(lagging) == 0:
+			done("")
+		case isRevocation:
+			done(unconfirmedError(fmt.Sprintf("the change is committed, but nodes %v have not confirmed it, and may accept the previous access; "+
+				"repeat the command once they are reachable or decommissioned", lagging)))
+		default:
+			done(unconfirmedError(fmt.Sprintf("the change is committed, but nodes %v have not applied it yet", lagging)))
+		}
 	})
 }
 
