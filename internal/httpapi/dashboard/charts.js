@@ -9,6 +9,7 @@ import { formatBytes, formatCount, formatDuration, formatLatency, formatQuantity
  * @property {string} color a CSS variable
  * @property {number} minimumTop the least top of the vertical axis
  * @property {(sample: Sample) => number | null} getValue
+ * @property {string} [nullText] shown for a sample without a value
  * @property {(sample: Sample) => number} [getLimit] drawn as a dashed line
  * @property {(value: number) => string} formatValue
  * @property {number[]} [tickSteps] the permitted distances between ticks; decimal by default
@@ -36,8 +37,13 @@ const specifications = [
   },
   {
     id: "backlog", color: "--violet", minimumTop: 2 ** 20, formatValue: formatBytes, tickSteps: binarySteps,
-    getValue: (sample) => sample.catchUp.remaining_bytes,
-    formatNote: ({ catchUp }) => (catchUp.estimated_seconds ? `about ${formatDuration(catchUp.estimated_seconds)} left` : ""),
+    // Only a node itself knows what it lacks.
+    getValue: ({ catchUp, missingNodeCount }) => (missingNodeCount && !catchUp.remaining_bytes ? null : catchUp.remaining_bytes),
+    nullText: "unknown",
+    formatNote: ({ catchUp, missingNodeCount }) => {
+      if (missingNodeCount) return `without ${formatQuantity(missingNodeCount, "silent node")}`;
+      return catchUp.estimated_seconds ? `about ${formatDuration(catchUp.estimated_seconds)} left` : "";
+    },
   },
   {
     id: "append", color: "--muted", minimumTop: 10,
@@ -110,12 +116,12 @@ class Chart {
 
   /** @param {number | null | undefined} pointerIndex */
   #renderFigure(pointerIndex) {
-    const { id, getValue, getLimit, formatValue, formatNote } = this.#specification;
+    const { id, getValue, getLimit, formatValue, formatNote, nullText = "no appends" } = this.#specification;
     const point = this.#points.at(pointerIndex ?? -1);
     if (!point) return;
     const { time, sample } = point;
     const value = sample && getValue(sample);
-    const text = value === null ? (sample ? "no appends" : "no data") : formatValue(value);
+    const text = value === null ? (sample ? nullText : "no data") : formatValue(value);
     const note = typeof pointerIndex === "number" || !sample ? `at ${formatTime(new Date(time * 1000))}` : formatNote(sample);
     const figure = getElement(`${id}-value`);
     figure.replaceChildren(text, createElement("span", "muted", note));

@@ -7,6 +7,13 @@ export class AdminClient {
   answerTime = performance.now();
   /** @type {string | undefined} why the node refuses the login; once it is set, polling ends */
   loginFailure;
+  /** @type {Map<symbol, (value?: unknown) => void>} what ends the current interval of each pollPath */
+  #intervalEnders = new Map();
+
+  /** Starts the next request of every path without waiting for its interval. */
+  pollNow() {
+    this.#intervalEnders.forEach((endInterval) => endInterval());
+  }
 
   /**
    * Requests path, one request at a time, while the page is visible.
@@ -16,8 +23,12 @@ export class AdminClient {
    * @param {{onBody: (body: Body) => void, onError: (message: string) => void, signal?: AbortSignal}} receiver
    */
   async pollPath(path, intervalMillis, { onBody, onError, signal }) {
+    const poller = Symbol(path);
     while (!signal?.aborted && !this.loginFailure) {
-      const intervalEnd = new Promise((resolve) => setTimeout(resolve, intervalMillis));
+      const intervalEnd = new Promise((resolve) => {
+        setTimeout(resolve, intervalMillis);
+        this.#intervalEnders.set(poller, resolve);
+      });
       try {
         const body = await this.#fetchBody(path);
         if (!signal?.aborted) onBody(body);
@@ -27,6 +38,7 @@ export class AdminClient {
       await intervalEnd;
       if (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
     }
+    this.#intervalEnders.delete(poller);
   }
 
   /** @param {string} path */

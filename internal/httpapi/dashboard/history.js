@@ -6,7 +6,8 @@ const maxIntervalSeconds = 2.5;
 /**
  * What the nodes counted between two summaries.
  * @typedef {{endTime: number, seconds: number, recordCount: number, appendBytes: number, refusalCount: number, buckets: number[]}} Interval
- * @typedef {{latencyP99: number | null, latencyTarget: number, recordRate: number, byteRate: number, refusalRate: number, catchUp: CatchUp}} Sample
+ * @typedef {{latencyP99: number | null, latencyTarget: number, recordRate: number, byteRate: number, refusalRate: number, catchUp: CatchUp,
+ *   missingNodeCount: number}} Sample
  * @typedef {{time: number, sample: Sample | null}} Point without a sample during a gap
  */
 
@@ -14,6 +15,8 @@ const maxIntervalSeconds = 2.5;
 export class SampleHistory {
   /** @type {Point[]} */
   points = [];
+  /** @type {number[]} the nodes with replicas, whose backlog a summary lacks unless they answer */
+  expectedNodeIDs = [];
   /** @type {Interval[]} */
   #window = [];
   /** @type {Summary | undefined} */
@@ -44,6 +47,7 @@ export class SampleHistory {
       byteRate: sumWindow((each) => each.appendBytes) / seconds,
       refusalRate: sumWindow((each) => each.refusalCount) / seconds,
       catchUp: summary.catch_up,
+      missingNodeCount: this.expectedNodeIDs.filter((id) => !summary.nodes?.some((node) => node.id === id)).length,
     };
     this.points.push({ time, sample });
   }

@@ -36,11 +36,33 @@ function renderConsumerGroups({ consumer_groups, is_incomplete }) {
   if (is_incomplete) setText("consumer-groups-error", "Not every coordinator answered, so consumer groups may be missing.");
 }
 
+let wasHealthy = true;
+
+/**
+ * Withdraws the cards' errors from before a recovery. They stay dimmed until their next answer, which it requests.
+ * @param {boolean} isHealthy
+ */
+function noteHealth(isHealthy) {
+  if (isHealthy && !wasHealthy) {
+    document.querySelectorAll(".error").forEach((element) => element.replaceChildren());
+    client.pollNow();
+  }
+  wasHealthy = isHealthy;
+}
+
 client.pollPath("cluster/status", 2000, {
   onBody(/** @type {ClusterStatus} */ status) {
-    if (connection.acceptStatus(status)) renderStatus(status);
+    const isCurrent = connection.acceptStatus(status);
+    if (isCurrent) {
+      renderStatus(status);
+      sampleHistory.expectedNodeIDs = (status.nodes ?? []).filter((node) => node.placed_count).map((node) => node.id);
+    }
+    noteHealth(isCurrent && status.is_healthy);
   },
-  onError: (message) => connection.recordStatusError(message),
+  onError(message) {
+    connection.recordStatusError(message);
+    noteHealth(false);
+  },
 });
 client.pollPath("cluster/summary", 1000, createCardReceiver("charts", renderSummary));
 client.pollPath("groups", 4000, createCardReceiver("groups", renderGroups));

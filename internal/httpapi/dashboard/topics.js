@@ -34,7 +34,7 @@ export function sumTopics(groups) {
   /** @type {Map<string, Topic>} */
   const topics = new Map();
   for (const group of groups) {
-    if (!group.topic) continue; // the metadata group
+    if (!group.topic || group.topic.includes("~deleted-")) continue; // the metadata group, or no topic in the status's count
     const topic = topics.get(group.topic) ?? { name: group.topic, groupCount: 0, storedBytes: 0, recordRate: 0, byteRate: 0 };
     topic.groupCount++;
     topic.storedBytes = topic.storedBytes === null || group.leader < 0 || group.is_unreported ? null : topic.storedBytes + group.stored_bytes;

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,4 +75,39 @@ func TestDashboardDimsAConsumerGroupThatItCannotRefresh(t *testing.T) {
 			page.saveScreenshot("consumer-group")
 		})
 	}
+}
+
+func TestDashboardShowsNoEmptyBacklogBesideAFailedNodeAndListsNoDeletedTopic(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster.CreateTopic(api.CreateTopicRequest{Name: "events"})
+	cluster.CreateTopic(api.CreateTopicRequest{Name: "obsolete"})
+	cluster.MustRun("", "topic", "delete", "obsolete", "--force")
+	page := openPage(t, cluster.GetURL(1))
+	page.waitForText("#topics", "events")
+	require.Equal(t, "false", page.evaluate(`document.querySelector("#topics").innerText.includes("obsolete")`))
+	page.waitForText("#backlog-value", "^0.B")
+	cluster.Kill(3)
+	page.waitForText("#backlog-value", "^unknown.*1.silent.node")
+}
+
+func TestDashboardWithdrawsOldErrorsWhenTheClusterBecomesHealthy(t *testing.T) {
+	t.Parallel()
+	var isHealthy atomic.Bool
+	page := openPage(t, serveDashboard(t, "", func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/v1/admin/cluster/status":
+			fmt.Fprintf(w, `{"is_healthy": %t, "topic_count": 0, "group_count": 0, "nodes": [{"id": 1, "rack": "a", "placed_count": 0,
+				"replica_count": 0, "in_step_count": 0}]}`, isHealthy.Load())
+		case r.URL.Path == "/v1/admin/groups" && isHealthy.Load():
+			<-r.Context().Done() // No answer replaces the error.
+		default:
+			http.Error(w, `{"message": "earlier failure"}`, http.StatusServiceUnavailable)
+		}
+	}))
+	page.waitForText("#groups-error", "Earlier failure")
+	page.waitForText("#health", "problem")
+	isHealthy.Store(true)
+	page.waitForText("#health", "Healthy")
+	require.Equal(t, "false", page.evaluate(`document.querySelector("#groups-error").textContent.includes("earlier failure")`))
 }
