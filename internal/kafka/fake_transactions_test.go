@@ -3,6 +3,7 @@ package kafka
 import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/node/appends"
 	"pacelog/internal/node/transactions"
 )
 
@@ -39,6 +40,6 @@ func (unfinalizedTransactions) ListGroupTransactions(_ ids.Group, done func([]tr
 	done(nil, node.ErrUnavailable)
 }
 
-func (unfinalizedTransactions) AbortTransaction(_ ids.Group, _ transactions.Producer, done func(error)) {
+func (unfinalizedTransactions) AbortTransaction(_ ids.Group, _ transactions.Producer, _ appends.Permit, done func(error)) {
 	done(node.ErrTransactionState)
 }

@@ -175,7 +175,7 @@ func (c *call) handleWriteTxnMarkers(request *kmsg.WriteTxnMarkersRequest) *kmsg
 				if err == nil {
 					_, err = awaitResult(c.ctx, func(done func(struct{}, error)) {
 						producer := transactions.Producer{ID: marker.ProducerID, Epoch: marker.ProducerEpoch}
-						c.server.node.GetTransactions().AbortTransaction(group, producer, func(err error) { done(struct{}{}, err) })
+						c.server.node.GetTransactions().AbortTransaction(group, producer, c.permit, func(err error) { done(struct{}{}, err) })
 					})
 				}
 				topicResult.Partitions = append(topicResult.Partitions, kmsg.WriteTxnMarkersResponseMarkerTopicPartition{

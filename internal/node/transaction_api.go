@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/node/appends"
 	"pacelog/internal/node/transactions"
 )
 
@@ -18,7 +19,7 @@ type Transactions interface {
 	DescribeTransaction(transactionalID string, done func(transactions.Description, error))
 	ListTransactions(done func([]transactions.Description, error))
 	ListGroupTransactions(id ids.Group, done func([]transactions.Description, error))
-	AbortTransaction(id ids.Group, producer transactions.Producer, done func(error))
+	AbortTransaction(id ids.Group, producer transactions.Producer, permit appends.Permit, done func(error))
 }
 
 // GetTransactions returns the coordinator of the transactional IDs whose groups this node leads.

@@ -24,6 +24,9 @@ func TestRequestWhoseAccessHasEndedFencesNoTransaction(t *testing.T) {
 			request := transactions.InitRequest{ID: id.name, Expected: transactions.NoProducer, Timeout: time.Minute, Permit: endedPermit{}}
 			s.leader.process.node.GetTransactions().InitProducer(request, func(_ transactions.Producer, err error) { done(err) })
 		}), node.ErrNotLeader)
+		require.ErrorIs(t, s.awaitError(func(done func(error)) {
+			s.leader.process.node.GetTransactions().AbortTransaction(dataGroup, open.client.producer, endedPermit{}, done)
+		}), node.ErrNotLeader)
 		require.NoError(t, s.tryEnd(open, true))
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
+	"pacelog/internal/node/appends"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/replica"
@@ -218,10 +219,13 @@ func (s *Service) serveOutcome(payload []byte, reply func([]byte)) {
 }
 
 // AbortTransaction aborts the open transaction of a producer in a led group, and in all its other groups. It changes
-// no outcome that the coordinator has decided. Goroutines are as for InitProducer.
-func (s *Service) AbortTransaction(id ids.Group, producer Producer, done func(error)) {
+// no outcome that the coordinator has decided. permit may be nil. Goroutines are as for InitProducer.
+func (s *Service) AbortTransaction(id ids.Group, producer Producer, permit appends.Permit, done func(error)) {
 	s.Loop.Post(func() {
 		s.Access.ConfirmLeader(id, func(g *group.Group, err error) {
+			if err == nil && permit != nil && permit.Check() != nil {
+				err = nodeerr.ErrNotLeader // the front end answers the retry
+			}
 			if err != nil {
 				done(err)
 				return
