@@ -25,7 +25,10 @@ it answers "unavailable", and the front end decides on the retry. It ignores a c
 **Cost.** With authentication, one allocation per request or produced topic, and a few map lookups per attempt; the ACLs are read again only after a change of the catalog. A Kafka request that outlasts its token, such as a long poll, loses its connection.
 Withdrawing a key or an authority now disconnects its clients.
 
-**Open.** An admin call to another node, such as a compaction or a transfer, is checked when it is sent and not on that node. Neither is an operator's abort of a transaction checked again.
+**Later.** A compaction, a transfer and a recovery were checked only by the node that passed them on, and could wait on a link. They now carry their caller, whom the receiver checks if its catalog is newer than the sender's
+(`admin/call_access.go`; release 0.5.0 ignores the member). An operator's abort of a transaction is checked again for each partition, after its leader is confirmed.
 
-**Tests.** `TestReadWhoseRightEndsDuringItsWaitSendsNothing`, `TestReadWhoseLoginEndsDuringItsWaitIsUnauthenticated`, `TestAppendWhoseRightEndsOnItsWayIsUnwritten`, `TestQueuedAppendIsNotWrittenOnceItsAccessHasEnded`,
+**Open.** An abort that has passed that check is still repeated at the coordinator for some seconds. Before the finalization, a forwarded append is checked only by its sender, because release 0.5.0 cannot decode its caller.
+
+**Tests.** `TestCallThatArrivesAfterItsCallersRevocationChangesNothing`, `TestReadWhoseRightEndsDuringItsWaitSendsNothing`, `TestReadWhoseLoginEndsDuringItsWaitIsUnauthenticated`, `TestAppendWhoseRightEndsOnItsWayIsUnwritten`, `TestQueuedAppendIsNotWrittenOnceItsAccessHasEnded`,
 `TestDeleteRecordsWhoseAccessHasEndedDeletesNothing`, `TestOffsetWriteWhoseRightEndsDuringItsWaitChangesNothing`, `TestRequestWhoseAccessHasEndedFencesNoTransaction`, `TestHeldAppendLosesItsPermitWithTheRight`, `TestResponseIsWithheldIfItsRightEndsDuringItsWait`, `TestEveryRouteRefusesARightThatEndsDuringTheBody`, `TestCommandOfAnExpiredLoginIsRefused`, `TestAdminCertificateEndsWithItsValidity`, `TestRemovedAuthorityEndsTheLoginOfAnOpenConnection`.

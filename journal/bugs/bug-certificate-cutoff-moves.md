@@ -13,4 +13,4 @@ A user shows no such certificate, so the last step of its restore is refused if 
 
 **Cost.** A mistaken cutoff cannot be unset; `cert create` issues a certificate above it. A restore that is run with a revoked certificate keeps that one and the later ones valid.
 
-**Tests.** `TestCertificateCutoffOnlyRises`, `TestRestoreByAUserRaisesNoCutoff`, `TestRestoreKeepsTheCallersCertificateAndTheLaterCutoff`.
+**Tests.** `TestCertRevokeRefusesAUserCertificate`, `TestCertificateCutoffOnlyRises`, `TestRestoreByAUserRaisesNoCutoff`, `TestRestoreKeepsTheCallersCertificateAndTheLaterCutoff`.

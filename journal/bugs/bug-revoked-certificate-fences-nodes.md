@@ -13,6 +13,10 @@
 A decommissioned node that runs cut off is the same case from both sides. The leader cannot tell it from a dead one, beside which a revocation must succeed. The node cannot tell the partition from the death of its peers, in which it must keep admitting logins.
 A lease would end its logins, and those of the last node of every three-node cluster.
 
+On four processes, with dropped and with rejected packets, such a node gave a revoked operator its local reads, status, metrics, and unconfirmed lists of users and ACLs. It refused the topic's description and the backup's catalog.
+Those are the answers that a node without any leader owes to a valid user, so a lease on "no partition has a leader" would remove exactly them, in every outage of a majority. It would also have to be waited out: there, the decommission
+and the revocation were complete about five seconds after the cut.
+
 **Cost.** After such a recovery, the two sides stay apart until an operator resets one.
 
 **Test.** `TestRecoveryByARevokedCertificateFencesNoNodeThatKnowsIt`, which also holds an expected failure. The other is `TestDecommissionedNodeThatRunsCutOffAdmitsNoRevokedUser`.
