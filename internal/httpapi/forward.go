@@ -218,7 +218,7 @@ func (s *Server) runAttempt(d *dispatch, timeout time.Duration) groupResponse {
 
 func (s *Server) runLocally(request *groupRequest) groupResponse {
 	if request.kind == keyKind {
-		return s.findKeyOffset(request.group, request.batch)
+		return s.findKeyOffset(request.group, request.batch, request.offset == optionalKeyQuery)
 	}
 	response, err := node.Await(s.stopContext, func(done func(groupResponse)) { request.start(s.node, done) })
 	if err != nil {

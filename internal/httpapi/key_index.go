@@ -34,6 +34,9 @@ const (
 	contendedKeyIndexLifetime = time.Minute
 
 	noKeyOffset = -1
+	// optionalKeyQuery, as the offset of a request of keyKind, marks a lookup that can do without this partition. Release
+	// 0.5.0 ignores it. An index that has had only those takes no memory that others need; see keyOffsets.reserveBytes.
+	optionalKeyQuery = 1
 )
 
 var (
@@ -56,8 +59,9 @@ type keyIndexes struct {
 }
 
 type keyQuery struct {
-	key    []byte
-	result chan keyAnswer // buffered, because the caller may have left
+	key        []byte
+	isOptional bool
+	result     chan keyAnswer // buffered, because the caller may have left
 }
 
 type keyAnswer struct {
@@ -83,9 +87,9 @@ type keyIndex struct {
 }
 
 // findKeyOffset returns the offset of the newest committed record with key, or noKeyOffset. It may have been removed since.
-func (s *Server) findKeyOffset(group ids.Group, key []byte) groupResponse {
+func (s *Server) findKeyOffset(group ids.Group, key []byte, isOptional bool) groupResponse {
 	deadline := time.Now().Add(keyQueryTimeout)
-	answer := s.queryKeyIndex(group, key, deadline)
+	answer := s.queryKeyIndex(group, key, isOptional, deadline)
 	if len(answer.pendingRecords) == 0 {
 		return answer.groupResponse
 	}
@@ -96,7 +100,7 @@ func (s *Server) findKeyOffset(group ids.Group, key []byte) groupResponse {
 			return groupResponse{err: err}
 		}
 	}
-	return s.queryKeyIndex(group, key, deadline).groupResponse
+	return s.queryKeyIndex(group, key, isOptional, deadline).groupResponse
 }
 
 func (s *Server) awaitCommitMarkers(group ids.Group, records []pendingRecord, deadline time.Time) error {
@@ -117,8 +121,8 @@ func (s *Server) awaitCommitMarkers(group ids.Group, records []pendingRecord, de
 	return nil
 }
 
-func (s *Server) queryKeyIndex(group ids.Group, key []byte, deadline time.Time) keyAnswer {
-	query := &keyQuery{key: key, result: make(chan keyAnswer, 1)}
+func (s *Server) queryKeyIndex(group ids.Group, key []byte, isOptional bool, deadline time.Time) keyAnswer {
+	query := &keyQuery{key: key, isOptional: isOptional, result: make(chan keyAnswer, 1)}
 	if err := s.queueKeyQuery(group, query); err != nil {
 		return newKeyRefusal(err)
 	}
@@ -137,11 +141,11 @@ func (s *Server) queueKeyQuery(group ids.Group, query *keyQuery) error {
 	defer s.keyIndexes.mutex.Unlock()
 	index := s.keyIndexes.byGroup[group]
 	if index == nil {
-		if !s.reserveKeyIndexBytes(keyIndexOverheadBytes, s.config.Limits.KeyIndexBytes) {
+		index = &keyIndex{server: s, group: group, seed: maphash.MakeSeed(), offsets: keyOffsets{server: s, isOptional: query.isOptional}}
+		if !index.offsets.reserveBytes(keyIndexOverheadBytes) {
 			return errKeyIndexMemory
 		}
-		index = &keyIndex{server: s, group: group, queries: make(chan *keyQuery, maxQueuedKeyCount), seed: maphash.MakeSeed()}
-		index.offsets = keyOffsets{server: s, entries: map[uint64]keyEntry{}}
+		index.queries, index.offsets.entries = make(chan *keyQuery, maxQueuedKeyCount), map[uint64]keyEntry{}
 		s.keyIndexes.byGroup[group] = index
 		go index.run()
 	}
@@ -176,7 +180,10 @@ func (x *keyIndex) run() {
 			queries, useTime = append(x.takeQueries(), query), time.Now()
 		}
 		previousOffset := x.unstable.nextOffset
-		err := x.catchUp()
+		err := x.promoteIfRequired(queries)
+		if err == nil {
+			err = x.catchUp()
+		}
 		for _, query := range queries {
 			query.result <- x.answerQuery(query.key, err)
 		}
@@ -189,9 +196,26 @@ func (x *keyIndex) run() {
 	}
 }
 
+// promoteIfRequired ends an optional index's lower limit at its first other query. A partial one must be built again.
+func (x *keyIndex) promoteIfRequired(queries []*keyQuery) error {
+	if x.offsets.isOptional && slices.ContainsFunc(queries, func(query *keyQuery) bool { return !query.isOptional }) {
+		if x.offsets.isOptional = false; x.isPartial() {
+			return errKeyIndexDropped
+		}
+	}
+	return nil
+}
+
+func (k *keyIndexes) isContended() bool {
+	return time.Since(time.Unix(0, k.refusalTime.Load())) < contendedKeyIndexLifetime
+}
+
 func (x *keyIndex) isExpired(startTime, useTime time.Time) bool {
 	indexes := &x.server.keyIndexes
-	isContended := time.Since(time.Unix(0, indexes.refusalTime.Load())) < contendedKeyIndexLifetime
+	isContended := indexes.isContended()
+	if x.offsets.isOptional {
+		return isContended || time.Since(useTime) > keyIndexLifetime || x.isPartial() && time.Since(startTime) > keyIndexLifetime
+	}
 	// A partial index that is built again gets the memory that others have released.
 	mayGrow := indexes.usedBytes.Load() < x.server.config.Limits.KeyIndexBytes/4*3 && time.Since(startTime) > contendedKeyIndexLifetime
 	return time.Since(useTime) > keyIndexLifetime || isContended && time.Since(useTime) > contendedKeyIndexLifetime ||
@@ -230,7 +254,9 @@ func (x *keyIndex) answerQuery(key []byte, readErr error) keyAnswer {
 		offset = entry.getOffset()
 	}
 	if !isIndexed && x.isPartial() || x.unstable.omittedEnd > max(offset+1, x.nextOffset) {
-		x.server.keyIndexes.refusalTime.Store(time.Now().UnixNano())
+		if !x.offsets.isOptional {
+			x.server.keyIndexes.refusalTime.Store(time.Now().UnixNano())
+		}
 		return newKeyRefusal(errKeyIndexMemory)
 	}
 	response := groupResponse{offset: offset, position: x.position, removalTimeMillis: new(x.removals.getMaxTimestamp(offset))}

@@ -162,17 +162,14 @@ func TestLatestRecordUnderANamedPartitionerIsNoValueThatWasReplacedElsewhere(t *
 	expectedtest.RequireFailure(t, err, "returns the replaced value")
 }
 
-func TestFullIndexOfAnUnrelatedPartitionFailsNoLookup(t *testing.T) {
+// The search of the unrelated partitions must neither fail for their indexes, nor take the memory of later lookups.
+func TestIndexesOfUnrelatedPartitionsFailNoLookup(t *testing.T) {
 	cluster := newFakeCluster(t)
 	cluster.Execute(controller.Command{FinalizeUpgrade: new(version.Cluster5)})
-	groupCount := len(cluster.GetCatalog().Topics["fleet"].Groups)
-	leader := cluster.startServer(1, Config{Limits: Limits{KeyIndexBytes: int64(groupCount)*keyIndexOverheadBytes + 2*indexedKeyBytes}})
+	leader := cluster.startServer(1, Config{Limits: Limits{KeyIndexBytes: 20 * keyIndexOverheadBytes}}) // of 100 partitions
 	follower := cluster.startServer(2, Config{})
-	leader.sendPost("/v1/topics/fleet/records?key=copied", "value").requireOK()
-	follower.sendGet("/v1/topics/fleet/latest?key=copied").requireOK()
-	for _, key := range []string{"a", "b", "c"} {
-		leader.sendPost("/v1/topics/fleet/records?partition=7&key="+key, "value").requireOK()
+	for _, key := range []string{"first", "second", "third", "fourth"} {
+		leader.sendPost("/v1/topics/fleet/records?key="+key, "value").requireOK()
+		follower.sendGet("/v1/topics/fleet/latest?key=" + key).requireOK()
 	}
-	follower.sendGet("/v1/topics/fleet/latest?key=copied&partition=7").requireError(errOverloaded, "memory-limit")
-	follower.sendGet("/v1/topics/fleet/latest?key=copied").requireOK()
 }

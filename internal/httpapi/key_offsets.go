@@ -28,6 +28,7 @@ type keyOffsets struct {
 	omittedEnd int64
 	// The arguments of the last removeEntries that has scanned.
 	logStart, purgePoint int64
+	isOptional           bool // see optionalKeyQuery
 }
 
 // addEntry takes the entries of a key in any order.
@@ -39,7 +40,7 @@ func (k *keyOffsets) addEntry(hash uint64, entry keyEntry) {
 	case entry.getOffset() < k.omittedEnd: // An omitted record may replace it.
 		return
 	case int64(len(k.entries)) < k.reservedCount:
-	case k.server.reserveKeyIndexBytes(indexedKeyBytes, k.server.config.Limits.KeyIndexBytes):
+	case k.reserveBytes(indexedKeyBytes):
 		k.reservedCount++
 	default:
 		k.omittedEnd = entry.getOffset() + 1
@@ -69,4 +70,13 @@ func (k *keyOffsets) removeEntries(logStart, purgePoint int64) (removedEnd int64
 		k.entries, k.reservedCount = shrunk, entryCount
 	}
 	return removedEnd
+}
+
+// reserveBytes gives an optional index at most half of the memory, and none while another index lacks some.
+func (k *keyOffsets) reserveBytes(byteCount int64) bool {
+	indexes, maxBytes := &k.server.keyIndexes, k.server.config.Limits.KeyIndexBytes
+	if k.isOptional && (indexes.usedBytes.Load()+byteCount > maxBytes/2 || indexes.isContended()) {
+		return false
+	}
+	return k.server.reserveKeyIndexBytes(byteCount, maxBytes)
 }

@@ -118,7 +118,7 @@ func (c *cursor) findKeyStates(ctx context.Context, topic *controller.Topic, key
 					firstFailure.CompareAndSwap(nil, newError(errUnavailable, "the search of all %d partitions of topic %q has reached timeout_ms; retry, or give partition (--group)", len(states), topic.Name))
 					return
 				}
-				response, failure := worker.findKeyOffset(ctx, key)
+				response, failure := worker.findKeyOffset(ctx, key, skipsUnanswerable)
 				if failure != nil && skipsUnanswerable && isKeyIndexFull(failure) {
 					continue
 				} else if failure != nil {

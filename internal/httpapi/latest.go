@@ -142,11 +142,15 @@ type latestRecord struct {
 	isTombstone bool
 }
 
-func (c *cursor) findKeyOffset(ctx context.Context, key []byte) (groupResponse, *apiError) {
+func (c *cursor) findKeyOffset(ctx context.Context, key []byte, isOptional bool) (groupResponse, *apiError) {
 	if failure := c.memory.reserveBytes(0); failure != nil {
 		return groupResponse{}, failure
 	}
-	return c.runRequest(ctx, groupRequest{kind: keyKind, batch: key})
+	request := groupRequest{kind: keyKind, batch: key}
+	if isOptional {
+		request.offset = optionalKeyQuery
+	}
+	return c.runRequest(ctx, request)
 }
 
 // getAbsentKeyState describes a partition that has answered a lookup with response, and has no record of the key.
@@ -166,7 +170,7 @@ func (c *cursor) readLatestRecord(ctx context.Context, key []byte) (found latest
 	// the key is gone.
 	removedOffset, deadline := int64(noKeyOffset), time.Now().Add(c.timeout)
 	for isFirst := true; ; isFirst = false {
-		response, failure := c.findKeyOffset(ctx, key)
+		response, failure := c.findKeyOffset(ctx, key, false)
 		if failure != nil || response.offset == noKeyOffset || response.offset == removedOffset {
 			return latestRecord{keyState: getAbsentKeyState(&response)}, failure
 		}
