@@ -1,13 +1,16 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 )
 
 func TestWALMeetsTheErasureDeadline(t *testing.T) {
@@ -52,4 +55,29 @@ func TestWALMeetsTheErasureDeadline(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The deferred flush retains files ahead of the log's end, and a quiet node then writes into them for hours.
+func TestWALMeetsTheErasureDeadlineAfterAnOverload(t *testing.T) {
+	t.Parallel()
+	skipInShortMode(t)
+	const diskRate, maxLag = 4 << 20, 24 * time.Second
+	s := newScenarioWithTimedDisks(t, diskRate)
+	flooded := s.createTopicWithConfig("flooded", 2, nil)
+	id := s.createTopicWithConfig("erased", 1, map[string]string{"cleanup.policy": "compact", "max.compaction.lag.ms": fmt.Sprint(maxLag.Milliseconds())})[0]
+	load := s.startOpenLoop(&openLoop{
+		groups: flooded, bytesPerSecond: 1.5 * diskRate, batchBytes: 8000, randomBytes: 8000, maxPendingBytes: 1 << 20, timeout: time.Minute,
+	})
+	s.runFor(5 * time.Second)
+	require.True(t, s.leader.node.deferral.GetStatus().IsDeferring)
+	load.maxPendingBytes = 0
+	s.runFor(maxLag)
+	s.appendRandomValue(id, "key", "secret")
+	s.appendRandomValue(id, "key", "replacement")
+	s.runFor(maxLag)
+	var err error
+	if slices.ContainsFunc(s.members, func(m *testMember) bool { return isTextStored(t, m.fs.Clone(), "secret") }) {
+		err = errors.New("a file still has the value")
+	}
+	expectedtest.RequireFailure(t, err, "still has the value")
 }
