@@ -153,3 +153,22 @@ func TestInputThatArrivesDuringTheTasksPrecedesTheFlush(t *testing.T) {
 		return first == second
 	}, testTimeout, time.Millisecond)
 }
+
+func TestUrgentReaderHasALongerTurnOnAPipelinedLoop(t *testing.T) {
+	var isBusy atomic.Bool
+	socket, client := connectSocket(t, startPipelinedLoop(t, &isBusy))
+	socket.ReadWithoutDelay()
+	var isOnLoop []bool
+	result := startSuspendedReader(t, socket, func() error {
+		_, err := socket.Read(make([]byte, 1))
+		for _, byteCount := range []int{maxTurnBytes, maxUrgentTurnBytes} {
+			socket.ChargeTurn(byteCount)
+			isOnLoop = append(isOnLoop, socket.input.isOnLoop)
+		}
+		return err
+	})
+	_, err := client.Write([]byte{1})
+	require.NoError(t, err)
+	require.NoError(t, <-result)
+	require.Equal(t, []bool{true, false}, isOnLoop)
+}

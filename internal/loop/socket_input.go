@@ -14,6 +14,9 @@ const (
 	// maxTurnBytes is how much a reader takes on the loop before it continues on a goroutine, so that copying
 	// and checksums of bulk data use other cores.
 	maxTurnBytes = 64 << 10
+	// maxUrgentTurnBytes applies to an urgent reader on a pipelined loop instead. A frame that a goroutine finishes would miss the
+	// flush, and wait for a whole cycle. See journal/serial-loop.md.
+	maxUrgentTurnBytes = 1 << 20
 	// maxSignaledCount is how many signaled readers one batch runs itself. Further ones get a goroutine.
 	maxSignaledCount = 4
 	// maxTransferBytes bounds one system call, during which the runtime cannot preempt its goroutine.
@@ -84,9 +87,16 @@ func (s *Socket) LeaveLoop() {
 // ChargeTurn counts work of the calling reader like byteCount bytes of input. A reader that has used up its turn
 // leaves the loop.
 func (s *Socket) ChargeTurn(byteCount int) {
-	if s.input.turnBytes += byteCount; s.input.turnBytes >= maxTurnBytes {
+	if s.input.turnBytes += byteCount; s.input.turnBytes >= s.getMaxTurnBytes() {
 		s.LeaveLoop()
 	}
+}
+
+func (s *Socket) getMaxTurnBytes() int {
+	if s.input.isUrgent && s.loop.IsPipelined() {
+		return maxUrgentTurnBytes
+	}
+	return maxTurnBytes
 }
 
 // WaitForSignal suspends the calling reader, which may be on the loop, until SignalReader has been called since its
