@@ -5,7 +5,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -52,9 +51,6 @@ type socketInput struct {
 	coroutine    *coroutine            // nil while read is not running
 	yield        func(suspension) bool // nil without StartReader
 	isRestartDue bool                  // see TrySuspendReader
-
-	hasWatcher atomic.Bool  // see runWatcher
-	watchEnd   atomic.Int64 // the loop's time
 
 	isUrgent      bool        // see ReadWithoutDelay
 	deadlineTimer *time.Timer // guarded by the socket's mutex
@@ -133,7 +129,6 @@ func (s *Socket) SignalReader() {
 func (s *Socket) runReader(isOnLoop bool) {
 	in := &s.input
 	in.isOnLoop, in.turnBytes = isOnLoop, 0
-	var turnBytes int
 	for isSuspended := false; !isSuspended; {
 		if in.coroutine == nil {
 			in.coroutine, in.isRestartDue = in.pool.acquireCoroutine(s), false
@@ -149,15 +144,11 @@ func (s *Socket) runReader(isOnLoop bool) {
 			go s.runReader(false)
 			return
 		}
-		turnBytes = in.turnBytes // another goroutine may resume a suspended reader
 		s.mutex.Lock()
 		if isSuspended = reason == waitsForInput && s.mustWaitForInput() || reason == waitsForSignal && !in.isSignaled; isSuspended {
 			in.suspension = reason
 		}
 		s.mutex.Unlock()
-	}
-	if in.isUrgent {
-		s.extendWatch(turnBytes)
 	}
 }
 
