@@ -60,3 +60,11 @@ The rule stays, because a compaction that falls behind stops yielding anyway. Us
 **Cause.** The test repeats a deletion at once after the node has closed its connection. franz-go once refused that with "the broker connection has died", and the node logged no second request, so the client had not yet discarded the connection.
 
 **Fix.** The repetition uses a new client, and must still succeed at its first attempt.
+
+## Three tests that were wrong
+
+| Test | Wrong assumption | Failed in | Now |
+|---|---|---|---|
+| `TestStatusStaysHealthyWhileReplicasMove` | A new node has finished its start before it gets a vote. The status reports one that has not, on purpose | 1 of 3 runs of its package on loaded cores, 0.8 s after a node's start, and 0 of 24 runs alone. The cause is from the log and the code | The nodes start in maintenance mode, and the moves follow. The assertion covers both phases |
+| `TestStalledTailYieldsItsMemoryToARead` | Only the tail can be revoked. A pause of 250 ms makes the test's read a stalled transfer too | Once under SIGSTOP, and 12 of 36 runs with a sleep before a third of the responses | Revoked reads are counted apart, and must have taken 250 ms: 0 of 36 |
+| `TestStatusWarnsOfExpiringAndInvalidCertificates` | The node is never overloaded for a moment | Never; found by reading | `cluster status --wait` |

@@ -20,15 +20,16 @@ export class AdminClient {
    * @template Body
    * @param {string} path
    * @param {number} intervalMillis
-   * @param {{onBody: (body: Body) => void, onError: (message: string) => void, signal?: AbortSignal}} receiver
+   * @param {{onRequest?: () => void, onBody: (body: Body) => void, onError: (message: string) => void, signal?: AbortSignal}} receiver
    */
-  async pollPath(path, intervalMillis, { onBody, onError, signal }) {
+  async pollPath(path, intervalMillis, { onRequest, onBody, onError, signal }) {
     const poller = Symbol(path);
     while (!signal?.aborted && !this.loginFailure) {
       const intervalEnd = new Promise((resolve) => {
         setTimeout(resolve, intervalMillis);
         this.#intervalEnders.set(poller, resolve);
       });
+      onRequest?.();
       try {
         const body = await this.#fetchBody(path);
         if (!signal?.aborted) onBody(body);

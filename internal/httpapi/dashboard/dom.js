@@ -60,14 +60,20 @@ export function createDetailLink(kind, name) {
 
 /**
  * Returns a receiver for AdminClient.pollPath. After a failure it dims `${name}-card` and explains in `${name}-error`.
+ * The banner explains a failure during an outage of the node, so that message is dropped: it would outlast the outage.
  * @template Body
  * @param {string} name
  * @param {(body: Body) => void} renderBody
  */
 export function createCardReceiver(name, renderBody) {
+  const isStale = () => document.body.classList.contains("is-stale");
+  let wasStaleAtRequest = false;
+  const onRequest = () => {
+    wasStaleAtRequest = isStale();
+  };
   /** @param {string} message */
   const onError = (message) => {
-    setText(`${name}-error`, message);
+    setText(`${name}-error`, wasStaleAtRequest || isStale() ? "" : message);
     getElement(`${name}-card`).classList.toggle("has-error", message !== "");
   };
   /** @param {Body} body */
@@ -75,5 +81,5 @@ export function createCardReceiver(name, renderBody) {
     onError("");
     renderBody(body);
   };
-  return { onBody, onError };
+  return { onRequest, onBody, onError };
 }

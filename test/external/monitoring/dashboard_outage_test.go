@@ -4,7 +4,9 @@ package monitoring
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,6 +51,23 @@ func TestDashboardShowsAnOutageOfItsOwnNode(t *testing.T) {
 			require.NotRegexp(t, "0 of 0 nodes|kept its data", page.evaluate("[...shownTexts]"))
 		})
 	}
+}
+
+// The node refuses every request for the consumer groups.
+func TestDashboardKeepsNoErrorFromTheStartOfItsNode(t *testing.T) {
+	t.Parallel()
+	var hasStarted atomic.Bool
+	page := openPage(t, serveDashboard(t, "cluster/status", func(w http.ResponseWriter, _ *http.Request) {
+		if hasStarted.Load() {
+			fmt.Fprint(w, `{"topic_count": 0, "group_count": 0, "nodes": [{"id": 1, "rack": "a", "placed_count": 0, "replica_count": 0, "in_step_count": 0}]}`)
+		} else {
+			fmt.Fprint(w, `{"cluster": "1", "answered_by": 1, "nodes": []}`)
+		}
+	}))
+	page.waitForText("#health", "^Starting$")
+	page.waitForResult(`document.querySelector("#consumer-groups-card.has-error #consumer-groups-error")?.textContent === ""`, "true")
+	hasStarted.Store(true)
+	page.waitForText("#consumer-groups-error", ".")
 }
 
 // sweepAppendChart moves the pointer across the chart, and lists what its figure shows at each position.
