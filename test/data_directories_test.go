@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,6 +49,25 @@ func TestDataDirectoryIsAddedLostAndReplacedUnderLoad(t *testing.T) {
 	node.Arguments = append(node.Arguments, match[1:]...)
 	c.Restart(1)
 	c.WaitUntilHealthy()
-	require.NotEqual(t, incarnation, waitForIncarnation(t, c.Cluster, 1))
+	require.Equal(t, incarnation, waitForIncarnation(t, c.Cluster, 1))
 	c.finishLoad()
+}
+
+func TestAbandonedSecondaryStopsNoSoleReplicaThatHasLostNothing(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+	node, added := c.GetNode(1), t.TempDir()
+	c.Kill(1)
+	node.Arguments = []string{"--data-dir", added}
+	c.Restart(1)
+	c.WaitUntilHealthy()
+	c.Kill(1)
+	labels, err := filepath.Glob(added + "/directory-*")
+	require.NoError(t, err)
+	incarnations, err := filepath.Glob(node.GetDataDirectory() + "/data-*")
+	require.NoError(t, err)
+	node.Arguments = []string{"--abandon-data-dir", labels[0][strings.LastIndex(labels[0], "-")+1:]}
+	c.Restart(1)
+	c.WaitUntilHealthy() // The metadata group has one replica.
+	require.Equal(t, filepath.Base(incarnations[0]), fmt.Sprintf("data-%016x", uint64(waitForIncarnation(t, c, 1))))
 }

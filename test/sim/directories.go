@@ -76,6 +76,10 @@ func (c *cluster) fillDirectory() {
 // restoreDirectory gives one directory of a server that is down the content that it has in source.
 func (s *server) restoreDirectory(directory string, source *memfs.FS) {
 	s.recordDiskLoss()
+	s.restoreEntries(directory, source)
+}
+
+func (s *server) restoreEntries(directory string, source *memfs.FS) {
 	s.disk.RestoreEntries(source, func(path string) bool { return path == directory || directory == "/" && getLogicalPath(path) == path })
 	s.disk.AddMountPoints(s.config.OtherDataDirectories)
 }
@@ -85,9 +89,14 @@ func (s *server) replaceDirectory(directory string) {
 	for _, file := range s.disk.ListFiles() {
 		if name, isLabel := strings.CutPrefix(file.Path, strings.TrimSuffix(directory, "/")+"/directory-"); isLabel {
 			s.config.AbandonedDirectories = append(slices.Clip(s.config.AbandonedDirectories), name[strings.LastIndex(name, "-")+1:])
+		} else if strings.HasPrefix(file.Path, directory+"/") && parseStore(file.Path).group != 0 {
+			s.recordFileDamage(file.Path)
 		}
 	}
-	s.restoreDirectory(directory, memfs.New(0))
+	if directory == "/" { // The loss of a secondary excuses only gaps.
+		s.recordDiskLoss()
+	}
+	s.restoreEntries(directory, memfs.New(0))
 }
 
 func (c *cluster) loseDirectory() {

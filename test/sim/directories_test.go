@@ -33,16 +33,30 @@ func (s *scenario) spreadSegments(target *server) {
 
 func TestRebuildReusesTheRemainingDirectory(t *testing.T) {
 	t.Parallel()
-	for _, lostDirectory := range []string{"/", "/disk2"} {
-		runScenario(t, 3, 3, func(s *scenario) {
-			repaired := s.followers[0]
-			s.spreadSegments(repaired)
-			repaired.cutPower()
-			repaired.replaceDirectory(lostDirectory)
-			repaired.start()
-			s.awaitReuse(repaired)
+	runScenario(t, 3, 3, func(s *scenario) {
+		repaired := s.followers[0]
+		s.spreadSegments(repaired)
+		repaired.cutPower()
+		repaired.replaceDirectory("/")
+		repaired.start()
+		s.awaitReuse(repaired)
+	})
+}
+
+func TestAbandonedSecondaryBecomesAGap(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 3, 3, func(s *scenario) {
+		repaired := s.followers[0]
+		s.spreadSegments(repaired)
+		incarnation := repaired.getIncarnation()
+		repaired.cutPower()
+		repaired.replaceDirectory("/disk2")
+		repaired.start()
+		s.waitUntil("the backfill", time.Minute, func() bool {
+			return repaired.getIncarnation() != 0 && repaired.process.report.IsReady && len(repaired.listSegmentPaths(incarnation)) > 1
 		})
-	}
+		require.Equal(t, incarnation, repaired.getIncarnation())
+	})
 }
 
 // The WAL is current, so no peer can contradict the node.

@@ -8,8 +8,6 @@ import (
 
 	"pacelog/internal/expectedtest"
 	"pacelog/internal/storage/vfs"
-	"pacelog/internal/storage/vfs/memfs"
-	"pacelog/internal/version"
 )
 
 func TestSecondaryThatReturnsToBeforeItsLastSyncIsNoticed(t *testing.T) {
@@ -24,17 +22,4 @@ func TestSecondaryThatReturnsToBeforeItsLastSyncIsNoticed(t *testing.T) {
 		err = errors.New("the rollback since the last probe is not noticed")
 	}
 	expectedtest.RequireFailure(t, err, "is not noticed")
-}
-
-func TestAbandonedSecondaryWithoutSegmentsStopsNoReplica(t *testing.T) {
-	m := newMachine(t, 1)
-	first := m.start("/a", "/b")
-	m.joinCluster(first, version.Cluster5)
-	m.restoreDirectory("/b", memfs.New(0))
-	m.Context.Config.AbandonedDirectories = []string{first.Disks.Members[1].FormatID()}
-	var err error
-	if m.start("/a").GetIncarnation() != first.GetIncarnation() {
-		err = errors.New("all replicas are quarantined")
-	}
-	expectedtest.RequireFailure(t, err, "are quarantined")
 }

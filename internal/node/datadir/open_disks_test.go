@@ -174,7 +174,7 @@ func TestAdditionNeedsSpaceOnlyForThePrimaryList(t *testing.T) {
 	m.requireRefusal("last at /c, is missing", "/a", "/b")
 }
 
-func TestAbandonmentStartsANewIncarnationAtEveryPowerLoss(t *testing.T) {
+func TestOnlyAnAbandonedPrimaryStartsANewIncarnationAtEveryPowerLoss(t *testing.T) {
 	for lostIndex, lostPath := range mountPoints[:2] {
 		for _, paths := range [][]string{{"/a", "/b"}, {mountPoints[1-lostIndex]}} {
 			original := newMachine(t, 1)
@@ -189,7 +189,7 @@ func TestAbandonmentStartsANewIncarnationAtEveryPowerLoss(t *testing.T) {
 				_, _ = m.tryStart(paths...)
 				isInterrupted = m.disk.IsPowerLost()
 				second := m.start(paths...)
-				require.NotEqual(t, first.GetIncarnation(), second.GetIncarnation(), "%s, operation %d", lostPath, operationNumber)
+				require.Equal(t, lostIndex > 0, first.GetIncarnation() == second.GetIncarnation(), "%s, operation %d", lostPath, operationNumber)
 				require.Equal(t, ids.Cluster(7), second.GetIdentity().Cluster)
 				require.Equal(t, second.GetIncarnation(), m.start(paths...).GetIncarnation(), "the flag may stay")
 			}

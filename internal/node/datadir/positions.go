@@ -47,7 +47,7 @@ type Tracker struct {
 // GetTrackers returns one for each secondary, after OpenPositions.
 func (d *Directory) GetTrackers() []*Tracker { return d.trackers }
 
-// OpenPositions returns vfs.ErrDamaged if the data directories are not of one age, or one has been abandoned. The WAL ends
+// OpenPositions returns vfs.ErrDamaged if the data directories are not of one age, or one is missing. The WAL ends
 // at lastSequence. It blocks.
 func (d *Directory) OpenPositions(lastSequence uint64) error {
 	if d.trackers = nil; d.Disks.Span == nil && !d.identity.HasSeveralDirectories {
@@ -64,7 +64,10 @@ func (d *Directory) OpenPositions(lastSequence uint64) error {
 			continue
 		}
 		if !slices.ContainsFunc(d.Disks.Members[1:], func(member Member) bool { return member.ID == parsed.id }) {
-			return fmt.Errorf("%w: data directory %08x has been abandoned", vfs.ErrDamaged, parsed.id)
+			if err := d.removeAbandonedWitness(parsed); err != nil {
+				return err
+			}
+			continue
 		}
 		if _, isRepeated := witnesses[parsed.id]; isRepeated {
 			return fmt.Errorf("%w: older files were written over data directory %s", vfs.ErrDamaged, d.Config.DataDirectory)
@@ -80,6 +83,18 @@ func (d *Directory) OpenPositions(lastSequence uint64) error {
 		d.trackers = append(d.trackers, tracker)
 	}
 	return nil
+}
+
+// removeAbandonedWitness takes the witness of a directory that is no member. A secondary has only files of stores and can never
+// return, so the incarnation continues, with gaps in their place.
+func (d *Directory) removeAbandonedWitness(witnessed witness) error {
+	if !slices.Contains(d.Config.AbandonedDirectories, Member{ID: witnessed.id}.FormatID()) {
+		return fmt.Errorf("%w: data directory %08x is missing", vfs.ErrDamaged, witnessed.id)
+	}
+	if err := d.Disks.Physical.Remove(path.Join(d.GetCurrentDirectory(), witnessed.formatName())); err != nil {
+		return err
+	}
+	return d.Disks.Physical.SyncDirectory(d.GetCurrentDirectory())
 }
 
 // openTracker creates the files that a new secondary or incarnation lacks. witnessed.count is then 0.
