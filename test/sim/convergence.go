@@ -157,7 +157,7 @@ func (s *server) findUnfinishedWork() (problem string) {
 // getReplica returns nil if the server is down or has no replica of the group. Callers avoid the methods that
 // read the clock: the node would keep that time for its next batch.
 func (s *server) getReplica(group ids.Group) (found *replica.Replica) {
-	if s.process != nil {
+	if s.process != nil && s.process.node != nil { // a failed start leaves no node
 		s.process.node.VisitReplicas(func(id ids.Group, r *replica.Replica) {
 			if id == group {
 				found = r

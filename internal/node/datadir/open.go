@@ -123,7 +123,10 @@ func (d *Directory) RecoverDataDirectory(createMarker func(directory string) err
 	if err := d.createIncarnation(createMarker); err != nil {
 		return fmt.Errorf("initialize data directory %s: %w", d.Config.DataDirectory, err)
 	}
-	return replayWAL()
+	if err := replayWAL(); !errors.Is(err, vfs.ErrDamaged) {
+		return err
+	}
+	return replayWAL() // damage needs two reads, also in the WAL that was just created
 }
 
 // undoInterruptedJoin precedes a quarantine. After a crash inside writeIdentity, the incarnation's copy may name a

@@ -122,3 +122,8 @@ func TestIncarnationOfAnInterruptedJoinIsQuarantined(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{first.GetCurrentDirectory()}, quarantined)
 }
+
+func TestOneWrongReadOfANewWALFailsNoStart(t *testing.T) {
+	_, err := recoverDirectory(componenttest.NewFixture(t), memfs.New(1), vfs.ErrDamaged)
+	require.NoError(t, err)
+}
