@@ -6,9 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/raft"
 	"pacelog/internal/storage/vfs/memfs"
+	"pacelog/internal/transport"
 )
 
 // replaceVolume restarts m on volume, and returns the previous one.
@@ -177,8 +180,28 @@ func TestSnapshotOfASupersededVolumeIsRefused(t *testing.T) {
 	s.requireConvergence("a")
 }
 
+// requireNoOutdatedAppendFor sends appends to testGroup on m throughout, which only a recovered replica may acknowledge.
+func (s *scenario) requireNoOutdatedAppendFor(m *testMember, duration time.Duration) {
+	for end := s.scheduler.Now() + duration; s.scheduler.Now() < end; s.runFor(5 * time.Millisecond) {
+		m.node.Append(&AppendRequest{
+			Group: testGroup, Batch: batch.Build([]batch.Record{{Key: []byte("late")}}), Timeout: time.Second,
+			Done: func(result AppendResult) {
+				require.True(s.t, result.Err != nil || raft.GetGeneration(m.getGroup().GetTerm()) > 0, "an outdated replica has acknowledged an append")
+			},
+		})
+	}
+}
+
+// returnVolumeWithoutCatalog drops the lane of the catalog's transfer for the first seconds.
+func (s *scenario) returnVolumeWithoutCatalog(m *testMember, volume *memfs.FS) {
+	s.droppedLanes = []transport.Lane{transport.Bulk}
+	s.replaceVolume(m, volume)
+	s.requireNoOutdatedAppendFor(m, 8*time.Second)
+	s.droppedLanes = nil
+}
+
 // The metadata leader has restarted, so it takes the answer of the mount point for that of the sole voter.
-func TestVolumeIsRefusedAfterADeletionWithoutIt(t *testing.T) {
+func TestVolumeReturnsWithoutTheTopicThatWasDeletedMeanwhile(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t)
 	s.setReplicaCount(1)
@@ -192,9 +215,55 @@ func TestVolumeIsRefusedAfterADeletionWithoutIt(t *testing.T) {
 	s.runFor(time.Second)
 	s.cutPower(s.members...)
 	s.start(s.members[holder.id%3])
+	s.returnVolumeWithoutCatalog(holder, volume)
+	s.requireNoOutdatedAppendFor(holder, 10*time.Second)
+	require.Equal(t, incarnation, holder.node.directory.GetIncarnation())
+}
+
+// Its replica has served for seconds when the volume first reaches a witness.
+func TestLateWitnessSuspendsAReturnedVolume(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t)
+	holder, volume := s.startSoleReplicaOnAnEmptyMountPoint()
+	s.restartAllMembers()
+	s.runFor(10 * time.Second)
+	s.executeOn(holder, topicDeletion)
+	s.runFor(time.Second)
+	s.isBlocked, s.droppedLanes = func(a, _ *testMember) bool { return a == holder }, []transport.Lane{transport.Bulk, transport.Live}
 	s.replaceVolume(holder, volume)
 	s.runFor(10 * time.Second)
-	require.NotEqual(t, incarnation, holder.node.directory.GetIncarnation())
+	require.Same(t, holder, s.findLeader())
+	s.isBlocked = nil
+	s.runFor(3 * time.Second)
+	s.requireNoOutdatedAppendFor(holder, 5*time.Second)
+}
+
+// Several sole replicas are on the volume, and one of them is given up.
+func TestVolumeReturnsWithoutTheGroupThatWasRecoveredMeanwhile(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t)
+	s.setReplicaCount(1)
+	holder := s.findLeader()
+	s.executeOn(holder, controller.Command{CreateTopic: &controller.CreateTopic{Name: "other", GroupCount: 6, ReplicaCount: 1}})
+	s.runFor(5 * time.Second)
+	listLedGroups := func() (led []ids.Group) {
+		for _, g := range holder.node.groups.ListGroups() {
+			if g.ID != ids.MetadataGroup && g.GetLeaderTerm() != 0 {
+				led = append(led, g.ID)
+			}
+		}
+		return led
+	}
+	expected := listLedGroups()[1:]
+	require.NotEmpty(t, expected)
+	volume := s.replaceVolume(holder, memfs.New(11))
+	s.runFor(10 * time.Second)
+	s.recoverGroup(s.members[holder.id%3], RecoveryRequest{Group: testGroup, StartsEmpty: true, KnownTerm: 100})
+	s.runFor(time.Second)
+	s.returnVolumeWithoutCatalog(holder, volume)
+	s.runFor(30 * time.Second)
+	require.Subset(t, listLedGroups(), expected)
+	s.requireNoOutdatedAppendFor(holder, time.Second)
 }
 
 func TestVolumeReturnsAfterTheDeletionOfATopicThatHasReplacedIt(t *testing.T) {

@@ -40,7 +40,7 @@ Retirement on joining was never needed by consensus: each incarnation is its own
 What relies on a disk's loss is a recovery and a topic's deletion, so those two retire all superseded disks. The position record gains a tagged field at version 5.
 Before that, and on an earlier release, a restarted witness takes a superseded disk for retired, which is the safe side.
 
-The simulator swaps a volume and its mount point up to four times. `TestVolumeIsRefusedAfterADeletionWithoutIt` fails without the retirement.
+The simulator swaps a volume and its mount point up to four times. The test of a deletion without the volume fails without the retirement.
 
 ## Unrelated deletions and recoveries
 
@@ -50,4 +50,16 @@ And a witness retires a node's earlier disks only if the deleted or recovered gr
 
 A witness that knows no membership of the group retires them all. A disk that one such group counted on is still quarantined whole, because a witness confirms a boot and not a replica.
 
-`TestVolumeReturnsAfterTheDeletionOfATopicThatHasReplacedIt` fails without the change. `TestVolumeIsRefusedAfterADeletionWithoutIt` used a group that had replaced the volume; it now deletes one whose sole voter is on it, and fails without the retirement.
+`TestVolumeReturnsAfterTheDeletionOfATopicThatHasReplacedIt` fails without the change. The test of a deletion without the volume used a group that had replaced the volume; it now deletes one whose sole voter is on it, and fails without the retirement.
+
+## A volume that a deleted or recovered partition still counted on
+
+Such a change concerns only its own groups, and any later catalog stops their replicas. From cluster version 6, a witness therefore stores its catalog version with the superseded incarnations, and sends both in each handshake.
+A node on one of those disks suspends its data replicas until it has that catalog, which any peer can supply (`rollback/required_catalog.go`). A recovery of `metadata` and the repair of a gap have no such record, and retire the disk as before.
+
+**Two wrong guesses.** A recovery's membership often reaches a witness before its catalog record, so the witness waits up to a second for that.
+And the first version sent the requirement in a call, after accepting the boot. A witness accepts a new incarnation only once the previous process counts as dead, and the old replica acknowledged appends meanwhile.
+
+**Cost.** At every later start, that disk's data replicas wait until its catalog is loaded.
+
+**Tests.** `TestVolumeReturnsWithoutTheTopicThatWasDeletedMeanwhile`, `TestVolumeReturnsWithoutTheGroupThatWasRecoveredMeanwhile`, `TestLateWitnessSuspendsAReturnedVolume`. Each fails without the suspension.

@@ -74,6 +74,9 @@ type Rollback interface {
 	GetContradictedBootID(p *Peer) uint64
 	GetKnownAddress(p *Peer) string
 	GetKnownIncarnation(p *Peer) ids.Incarnation
+	EncodeRequirement(p *Peer) []byte
+	ApplyRequirement(encoded []byte)
+	IsAnnouncingRequirement(p *Peer) bool
 	GetKnownMount(p *Peer) process.Mount
 	IsEarlierDisk(p *Peer, incarnation ids.Incarnation, boots []datadir.Boot) bool
 	IsVerifyingBoot(p *Peer) bool

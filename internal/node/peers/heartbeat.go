@@ -31,6 +31,8 @@ type handshake struct {
 	AbandonsVolume bool            `json:"abandons_volume,omitempty"`
 	// RefusedBootID is a boot of the receiver that lacks ExpectedMount.
 	RefusedBootID uint64 `json:"refused_boot_id,string,omitempty"`
+	// Requirement names the catalog that some earlier disks of the receiver need, from version.Cluster6.
+	Requirement []byte `json:"requirement,omitempty"`
 }
 
 func (t *Table) SendHeartbeat(p *Peer) {
@@ -50,7 +52,8 @@ func (t *Table) SendHeartbeat(p *Peer) {
 	t.Health.GetHealth().Encode(&w)
 	w.PutBool(!t.Health.CanSaveAsFollower())
 	// HasAcceptedBoot may be stale while the peer is silent: it may have accepted another process with this ID.
-	needsHandshake := !p.HasAcceptedBoot || p.LastHeard == 0 || p.Cluster != t.Directory.GetCluster() || p.refusedBootID != 0
+	needsHandshake := !p.HasAcceptedBoot || p.LastHeard == 0 || p.Cluster != t.Directory.GetCluster() || p.refusedBootID != 0 ||
+		t.Rollback.IsAnnouncingRequirement(p)
 	w.PutBool(needsHandshake)
 	if needsHandshake {
 		datadir.EncodeBoots(&w, t.Rollback.ListBootsFor(p))
@@ -58,7 +61,7 @@ func (t *Table) SendHeartbeat(p *Peer) {
 			Description: t.Directory.DescribeSelf(), IsCopy: t.Rollback.WasCopy(), Lineage: t.Directory.GetIdentity().Lineage,
 			MaxClusterVersion: t.GetMaxClusterVersion(),
 			Mounts:            t.Config.ListMounts(), ExpectedMount: t.Rollback.GetKnownMount(p), AbandonsVolume: t.Config.AbandonsVolume,
-			RefusedBootID: p.refusedBootID,
+			RefusedBootID: p.refusedBootID, Requirement: t.Rollback.EncodeRequirement(p),
 		}
 		if p.BootID != 0 && p.Cluster == 0 && t.Metadata.MayShareBootstrap(p) {
 			own.Bootstrap = t.Directory.GetIdentity().Bootstrap
@@ -101,6 +104,9 @@ func (t *Table) handleHeartbeat(p *Peer, bootID uint64, peerVersion version.Clus
 	if contradictedBootID == t.Directory.GetBoot().ID {
 		t.Events.ResetIncarnation(fmt.Sprintf("node %d has seen writes that this disk no longer holds", p.ID))
 		return
+	}
+	if received.Requirement != nil {
+		t.Rollback.ApplyRequirement(received.Requirement)
 	}
 	if bootID != p.BootID && (boots == nil || !t.acceptBoot(p, received, boots)) {
 		return

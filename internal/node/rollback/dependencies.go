@@ -11,6 +11,7 @@ import (
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/routing"
 	"pacelog/internal/node/rpc"
+	"pacelog/internal/replica"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
@@ -96,5 +97,6 @@ type Routes interface {
 // Metadata is implemented by metadata.Service.
 type Metadata interface {
 	GetCatalog() *controller.Catalog
+	GetCatalogVersion() replica.Version
 	IsCatalogFresh() bool
 }

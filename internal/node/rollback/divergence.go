@@ -87,6 +87,11 @@ func (d *Detector) StopReplica(g *group.Group) {
 	if !d.IsDiverged(g) {
 		d.applyEvent(g, forkFound)
 	}
+	stopLeading(g)
+}
+
+// stopLeading follows a change after which g ignores consensus messages.
+func stopLeading(g *group.Group) {
 	if g.GetRole() == raft.Leader {
 		g.StepDown(raft.Cause{Reason: raft.ReasonLeaderLost})
 	}

@@ -107,6 +107,7 @@ func (d *Detector) servePosition(payload []byte, reply func([]byte)) {
 	}
 	var w wire.Writer
 	position.encode(&w)
+	state.requirement.encode(&w)
 	reply(w.Buffer)
 }
 
@@ -123,6 +124,7 @@ func (d *Detector) replacePosition(p *peers.Peer, replacement peerWALPosition) {
 func (d *Detector) CheckBoot(p *peers.Peer, incarnation ids.Incarnation, boots []datadir.Boot) bool {
 	state := getPeerState(p)
 	d.noteReturningDisk(p, incarnation)
+	d.announceRequirement(p, incarnation)
 	position, current := state.selectPosition(incarnation), boots[len(boots)-1]
 	// Before version.Cluster6, a node that cannot store its reset restarts until boots no longer reaches back to the position.
 	// Until then the position decides: a boot is also contradicted if a later one has merely superseded it.
@@ -222,6 +224,9 @@ func (d *Detector) comparePosition(p *peers.Peer, boots []datadir.Boot, sendsBoo
 				bootID := p.BootID
 				d.replacePosition(p, d.mergeContradiction(p, shown, boots))
 				d.contradictBoot(p, bootID)
+			case r.Err == nil && getPeerState(p).requirement.merge(decodeRequirement(&r)):
+				d.savePosition(p)
+				d.announceRequirement(p, p.Link.Incarnation)
 			}
 			done()
 		})

@@ -15,6 +15,7 @@ const (
 	tagConfirmedBoot = 2 // from version.Cluster6
 	tagMount         = 3 // from version.Cluster6
 	tagHidden        = 4 // from version.Cluster6
+	tagRequirement   = 5 // from version.Cluster6
 )
 
 // unknownBootNumber is the confirmedBootNumber of a peer that this node has not met since version.Cluster6.
@@ -27,6 +28,7 @@ type positionFields struct {
 	confirmedBootNumber uint64
 	mount               process.Mount
 	hidden              []ids.Incarnation // see hidden_disks.go
+	requirement         catalogRequirement
 }
 
 func (f *positionFields) encode(w *wire.Writer, clusterVersion version.Cluster) {
@@ -48,6 +50,7 @@ func (f *positionFields) encode(w *wire.Writer, clusterVersion version.Cluster) 
 				field.PutUint(uint64(incarnation))
 			}
 		})
+		w.PutField(tagRequirement, f.requirement.encode)
 	}
 }
 
@@ -67,6 +70,8 @@ func decodePositionFields(r *wire.Reader) positionFields {
 			for len(field.Buffer) > 0 && field.Err == nil {
 				decoded.hidden = append(decoded.hidden, ids.Incarnation(field.GetUint()))
 			}
+		case tagRequirement:
+			decoded.requirement = decodeRequirement(field)
 		default:
 			field.Fail()
 		}

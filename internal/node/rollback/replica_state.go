@@ -62,17 +62,20 @@ func (d *Detector) applyEvent(g *group.Group, event replicaEvent) {
 // IsVerified reports whether the replica may handle consensus messages and answer reads.
 func (d *Detector) IsVerified(g *group.Group) bool {
 	state := getState(g)
-	return state.verification == stateFloored || state.verification == stateActive
+	return !state.isSuspended && (state.verification == stateFloored || state.verification == stateActive)
 }
 
 func (d *Detector) IsDiverged(g *group.Group) bool { return getState(g).verification == stateDiverged }
 
 // AdvanceVerification applies the confirmations that have arrived, and returns IsVerified.
 func (d *Detector) AdvanceVerification(g *group.Group) bool {
-	switch {
-	case d.IsVerified(g):
+	if d.IsVerified(g) {
 		return true
-	case d.IsDiverged(g) || !d.isBootConfirmed(g):
+	}
+	state := getState(g)
+	switch state.isSuspended = d.awaitsCatalog(g); {
+	case d.IsVerified(g):
+	case d.IsDiverged(g) || state.isSuspended || !d.isBootConfirmed(g):
 		return false
 	case d.marker.isCopy:
 		d.applyEvent(g, copyConfirmed)

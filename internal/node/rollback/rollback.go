@@ -2,6 +2,7 @@
 // feed the state machine in replica_state.go:
 //   - peer_position.go: peers remember how far this node's WAL was durable, and confirm or contradict its boot.
 //   - superseded.go lets a disk return after a start without it.
+//   - required_catalog.go makes it wait for the deletions and recoveries that it has missed.
 //   - hidden_disks.go remembers the disk that such a return displaces.
 //   - mount.go keeps a node out that starts on the bare mount point of its volume.
 //   - vote_floor.go covers the writes that no peer has heard of.
@@ -11,6 +12,8 @@
 package rollback
 
 import (
+	"time"
+
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/attachment"
@@ -18,6 +21,7 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/peers"
 	"pacelog/internal/node/process"
+	"pacelog/internal/replica"
 	"pacelog/internal/version"
 )
 
@@ -36,6 +40,7 @@ type Detector struct {
 	savedVersion    version.Cluster
 	historyStep     int
 	observedCatalog *controller.Catalog
+	requiredCatalog replica.Version // by a witness of this boot
 }
 
 // Init must precede any other call.
@@ -47,6 +52,7 @@ func (d *Detector) Init(context *process.Context, dependencies Dependencies) {
 type groupState struct {
 	verification replicaState // changed only by applyEvent
 	voteFloor    voteFloorState
+	isSuspended  bool // see ApplyRequirement
 }
 
 var groupKey = attachment.Register[groupState](&group.Registry)
@@ -61,6 +67,7 @@ type peerState struct {
 	savedSequence      uint64
 	hasAdvanced        bool // is in advancedPeers
 	contradictedBootID uint64
+	announcementEnd    time.Duration // see announceRequirement
 	// openCheckCount is the number of steps until this node confirms bootID; see VerifyBoot.
 	openCheckCount int
 	copyBoots      []datadir.Boot // the history of bootID, if that boot started from a copy

@@ -2,19 +2,28 @@ package rollback
 
 import (
 	"slices"
+	"time"
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/peers"
 	"pacelog/internal/raft"
+	"pacelog/internal/version"
 )
 
 // A node can start before its volume is mounted, so a disk that another has superseded may return. Each incarnation is
 // a separate member to consensus, and one that returns is like a node that was down. Its witnesses therefore keep its
-// position, and retire it only once the cluster has relied on its loss: at the recovery or deletion of a group that has it as a member.
+// position, until the cluster relies on its loss: at the recovery or deletion of a group that has it as a member. They then
+// require their catalog of it, or retire it if that does not show the change.
 //
 // A superseded incarnation is also in the retired list of the current position, so whoever lacks its position refuses it.
 
-const maxSupersededCount = maxRetiredCount / 2
+const (
+	maxSupersededCount = maxRetiredCount / 2
+	// recoveryRecordTimeout bounds how long a disk stays unrestricted after a recovery's membership has arrived.
+	recoveryRecordTimeout      = time.Second
+	recoveryRecordPollInterval = 10 * time.Millisecond
+)
 
 // selectPosition returns the position that a boot of incarnation must not contradict.
 func (s *peerState) selectPosition(incarnation ids.Incarnation) *peerWALPosition {
@@ -62,7 +71,26 @@ func (s *peerState) setPosition(next peerWALPosition) {
 // superseded disks for lost, and they could form its former majority.
 func (d *Detector) ObserveMembership(id ids.Group, membership *raft.Membership) {
 	if membership.IsRecoveredSince(d.getKnownMembership(id)) {
-		d.retireSuperseded(id)
+		affected, generation := d.listPeersWithSupersededMember(id), raft.GetGeneration(uint64(membership.NextID))
+		if id == ids.MetadataGroup || generation == raft.GetGeneration(uint64(d.getKnownMembership(id).NextID)) {
+			d.retireSuperseded(affected, false) // no record of the catalog shows this recovery
+		} else if len(affected) > 0 {
+			d.awaitRecoveryRecord(affected, id, generation, d.Now()+recoveryRecordTimeout)
+		}
+	}
+}
+
+// awaitRecoveryRecord calls retireSuperseded once the catalog has the recovery of a group into generation, or at deadline. That
+// record has committed before the membership, but can arrive later.
+func (d *Detector) awaitRecoveryRecord(affected []*peers.Peer, id ids.Group, generation uint64, deadline time.Duration) {
+	placement := d.Metadata.GetCatalog().Groups[id]
+	isInCatalog := placement != nil && generation <= raft.GetGeneration(placement.Recovery.FirstTerm)
+	switch {
+	case d.IsStopped():
+	case isInCatalog || d.Now() >= deadline || d.Directory.GetClusterVersion() < version.Cluster6:
+		d.retireSuperseded(affected, isInCatalog)
+	default:
+		d.Loop.After(recoveryRecordPollInterval, func() { d.awaitRecoveryRecord(affected, id, generation, deadline) })
 	}
 }
 
@@ -82,22 +110,35 @@ func (d *Detector) ObserveCatalog(catalog *controller.Catalog, mayDelete bool) {
 	if mayDelete && previous != nil {
 		for _, id := range previous.GetGroupIDs() {
 			if catalog.IsDeleted(id) || catalog.IsHiddenGroup(id) && !previous.IsHiddenGroup(id) {
-				d.retireSuperseded(id)
+				d.retireSuperseded(d.listPeersWithSupersededMember(id), true)
 			}
 		}
 	}
 	d.observedCatalog = catalog
 }
 
-// retireSuperseded retires the superseded disks of each node where one may be a member of a group. To any other, the group is one that has
-// moved away while its node was down.
-func (d *Detector) retireSuperseded(id ids.Group) {
+// listPeersWithSupersededMember returns the nodes where a superseded disk may be a member of a group. To any other disk, the group
+// is one that has moved away while its node was down.
+func (d *Detector) listPeersWithSupersededMember(id ids.Group) (affected []*peers.Peer) {
 	for _, p := range d.Peers.ListPeers() {
-		if state := getPeerState(p); len(state.superseded) > 0 && d.mayHaveSupersededMember(id, p.ID) {
-			state.superseded = nil
-			d.savePosition(p)
-			d.WAL.RequestWrite()
+		if len(getPeerState(p).superseded) > 0 && d.mayHaveSupersededMember(id, p.ID) {
+			affected = append(affected, p)
 		}
+	}
+	return affected
+}
+
+// retireSuperseded follows a change that relies on the loss of the superseded disks of affected. If isInCatalog, they may still
+// return.
+func (d *Detector) retireSuperseded(affected []*peers.Peer, isInCatalog bool) {
+	for _, p := range affected {
+		if isInCatalog && d.Directory.GetClusterVersion() >= version.Cluster6 {
+			d.requireCatalog(p)
+		} else {
+			getPeerState(p).superseded = nil
+		}
+		d.savePosition(p)
+		d.WAL.RequestWrite()
 	}
 }
 
