@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/raft"
@@ -295,6 +297,31 @@ func TestDivergedLineagesRefuseEachOther(t *testing.T) {
 	s.start(s.leader, s.second)
 	s.requireConvergence(fmt.Sprint("node ", s.third.id), "kept")
 	require.Empty(t, s.third.node.status.BuildReport(nil).Problems)
+}
+
+// To each side, the other is a node that the operator has declared lost.
+func TestOnlyOneOfTwoSeparatedRecoveriesAcknowledgesAppends(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t)
+	s.cutPower(s.leader)
+	s.isBlocked = func(_, _ *testMember) bool { return true }
+	s.runFor(10 * time.Second)
+	var errs []error
+	for _, m := range []*testMember{s.second, s.third} {
+		s.recoverAndFence(m, ids.MetadataGroup, testGroup)
+		s.runFor(5 * time.Second)
+		errs = append(errs, s.awaitError(t, func(done func(error)) {
+			m.node.Append(&AppendRequest{
+				Group: testGroup, Batch: batch.Build([]batch.Record{{Key: []byte("key")}}), Timeout: time.Minute,
+				Done: func(result AppendResult) { done(result.Err) },
+			})
+		}))
+	}
+	var err error
+	if errors.Join(errs...) == nil {
+		err = errors.New("both sides have acknowledged an append")
+	}
+	expectedtest.RequireFailure(t, err, "both sides")
 }
 
 func TestDataRecoveryNeedsAMetadataLeader(t *testing.T) {

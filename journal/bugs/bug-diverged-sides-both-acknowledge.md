@@ -12,7 +12,8 @@
 
 **Rejected:** Letting one side continue, chosen by the lineages. They do not show which side the operator will keep, so a single stray node could win, stop the real cluster, and acknowledge appends that are then discarded.
 
-**Open:** Sides that cannot reach each other look like a cluster whose other nodes are lost, which the operator has declared. No rule can stop them.
+**No fix is possible for sides that cannot reach each other.** In one history, nodes 1 and 3 are destroyed, and the operator recovers on node 2, which must then acknowledge appends. In another, node 3 is only cut off and has been recovered too.
+Node 2 receives the same in both, and so does node 3 in the mirrored pair. Likewise, a backup cannot report a forgotten partition that no reachable node has heard of. `TestOnlyOneOfTwoSeparatedRecoveriesAcknowledgesAppends`
 
 **Cost:** Starting one separately recovered node stops the appends of every node that it reaches, until it is stopped again. The append path has one more comparison.
 

@@ -21,4 +21,5 @@ a disk that another program has filled completely gains nothing.
 **Found by a model testing that fix.**
 
 - A trim, and retention itself, deleted a file of which the start had read only the older header slot, and with it the last acknowledged record of a sole replica. See [its own entry](bug-retention-deletes-partly-read-segment.md).
-- Open: with 500 to 1,200 evenly loaded partitions on 900 MB, the flush takes the whole reserve, so no trim can start. One node stayed full in 4 of 4 runs, and three nodes in 1 of 5.
+- With 500 to 1,200 evenly loaded partitions on 900 MB, the flush took the whole reserve, so no trim could start. Much of that space was preallocated and unused. A trim that lacks space now truncates its file after the last block, which needs none:
+  `TestRefusedTrimFreesThePreallocatedEndOfItsFile`. A disk on which no partly expired file has such an end still needs a whole file to expire.

@@ -56,7 +56,7 @@ type Trimmer struct {
 }
 
 // NewTrimmer returns nil if there is no file to replace. It does no I/O. The first Step asks isWorthwhile with the exact
-// sizes, and ends the job if that refuses.
+// sizes, and only frees the unused end of the file if that refuses.
 func (s *Store) NewTrimmer(logStart int64, isWorthwhile func(Trim) bool) *Trimmer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -83,9 +83,22 @@ func (t *Trimmer) startOutput(usage *vfs.Usage) error {
 		if trim := v.layout.measureTrim(t.logStart); trim.ExpiredBytes > 0 && t.isWorthwhile(trim) {
 			start := max(t.source.Start, v.layout.getSpanRange(v.layout.findSpan(t.logStart)).Start)
 			r.output, r.outputID = newLayout(start, v.layout.compactionPoint), s.allocateID()
+			return nil
 		}
+		s.releasePreallocation(v, usage)
 		return nil
 	})
+}
+
+// releasePreallocation frees the unused end of a final file. That needs no free space, and so makes room for the copies on a disk
+// that has none. A failure costs only that space.
+func (s *Store) releasePreallocation(v *view, usage *vfs.Usage) {
+	s.mutex.Lock()
+	mayHoldMore := v.file.hasUnreadSlot
+	s.mutex.Unlock()
+	if !mayHoldMore {
+		_ = s.useSegment(v.file.id, usage, func(opened dataFile) error { return opened.file.Truncate(vfs.AlignUp(v.layout.endPosition)) })
+	}
 }
 
 // Step copies the next blocks. The last one durably replaces them. The error is ErrNotHeld or ErrRewriteConflict if

@@ -129,3 +129,25 @@ func TestExpiredFileWithAnUnreadHeaderSlotIsDeletedOnceNothingDependsOnIt(t *tes
 		require.Zero(t, countSegmentFiles(fs), name)
 	}
 }
+
+func TestRefusedTrimFreesThePreallocatedEndOfItsFile(t *testing.T) {
+	fs, log := memfs.New(1), generateLog(1, 26)
+	store := openStore(t, fs)
+	writeAndSync(t, store, log.Batches)
+	retained := segment.Range{Start: log.GetBoundary(20), End: log.End}
+	require.NoError(t, deleteExpiredFiles(store, retained.Start))
+	fs.SetCapacity(1 << 30)
+	earlierFreeBytes, _, err := fs.GetSpace("/")
+	require.NoError(t, err)
+	isDone, _, err := store.NewTrimmer(retained.Start, func(segment.Trim) bool { return false }).Step()
+	require.NoError(t, err)
+	require.True(t, isDone)
+	freeBytes, _, err := fs.GetSpace("/")
+	require.NoError(t, err)
+	require.Greater(t, freeBytes, earlierFreeBytes)
+
+	fs.PowerCycle()
+	data, err := segmenttest.ReadRange(openStore(t, fs), retained, 1<<20)
+	require.NoError(t, err)
+	require.Equal(t, log.GetBytes(retained), data)
+}
