@@ -91,3 +91,9 @@ One 32-core machine carries three nodes of 8 cores and their generator, so it ca
 4. On 12 servers, do appends still fail while a rack is away, now that [a slow follower no longer closes admission](slow-followers.md)? How long does the rack need after the full 30 minutes, with compaction active?
 5. On the release's code, once: does the design's own case hold on 60 servers, where a rack with 400 partitions returns after 30 minutes at 300,000 appends/s?
 6. On the last commit, and on hosts that are less disturbed: how do 12 servers do when a rack goes silent, and at 600,000 appends/s? The first attempts gave no answer; [these runs](where-the-time-goes.md#twelve-servers-on-the-last-commit) followed.
+
+## Questions about the catch-up's waits
+
+7. What does a link carry beside the live load, and for what do receivers and sources wait during a catch-up? The waits depend on the machines' tunnels and steal, which one machine lacks.
+   Six servers at the fleet's load per server are the fewest that hold five replicas, so they are used for the traces.
+8. On 12 servers, how does the resulting code compare with 68409b15, and how far is it from that limit?

@@ -2,7 +2,7 @@
 # One machine's part of a run on separate machines; see README.md.
 set -euo pipefail
 
-usage='usage: run.sh prepare|probe|serve|catch-up|init|load|profile|stop [--NAME VALUE]... [-- FLAG...]; see README.md'
+usage='usage: run.sh prepare|probe|serve|catch-up|transfer|init|load|profile|stop [--NAME VALUE]... [-- FLAG...]; see README.md'
 script_directory=$(dirname "$0")
 declare -A option=(
   [binary]=$script_directory/pacelog [probe-binary]=$script_directory/pacelog-fleet [servers]='' [index]=''
@@ -49,7 +49,7 @@ run_probe() {
   require_options servers
   local targets=("${servers[@]/%/:9580}")
   if [[ -n ${option[index]} ]]; then
-    flags+=(--listen "$listen_host:9580" --metrics "http://$host:9480/metrics")
+    flags+=(--listen "$listen_host:9580" --transfer-listen "$listen_host:9581" --metrics "http://$host:9480/metrics")
     flags+=(--pid-file "$output_directory/server.pid" --peer-address "${listen_host#0.0.0.0}:9380")
     unset "targets[${option[index]}]"
   fi
@@ -75,6 +75,15 @@ run_catch-up() {
   local target=(--ready-url "http://$host:9480/readyz" --metrics "http://$host:9480/metrics")
   [[ $product == pacelog ]] || target=(--kafka-broker "$host:9092" --kafka-id "$node_id")
   start_process catch-up catch-up.jsonl "${option[probe-binary]}" catch-up "${target[@]}" --pid-file "$output_directory/server.pid"
+}
+
+# Receives from the servers of the other racks for --seconds.
+run_transfer() {
+  require_options servers index
+  for source_index in "${!servers[@]}"; do
+    (((source_index - option[index]) % option[rack-count] == 0)) || flags+=("--sources=${servers[source_index]}:9581")
+  done
+  "${option[probe-binary]}" transfer --duration "${option[seconds]}s" "${flags[@]}" >>"$output_directory/transfer.jsonl"
 }
 
 run_init() {

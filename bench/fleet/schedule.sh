@@ -30,6 +30,9 @@ run_server() {
   fi
   run_action serve
   ((machine_index > 0)) || run_action init
+  if ((plan[transfer-at] > 0 && machine_index % plan[rack-count] == 0)); then
+    { sleep_until $((start_time + plan[transfer-at])) && run_action transfer --seconds 3; } &
+  fi
   if ((plan[kill-at] > 0 && machine_index % plan[rack-count] == 0)); then
     sleep_until $((start_time + plan[kill-at]))
     run_action stop -- server
@@ -55,7 +58,8 @@ for run in "${@:6}"; do
     exit 2
   fi
   data_directory=$data_root/fleet-$setup_time-$name
-  declare -A plan=([setup-seconds]=15 [connect-seconds]=8 [seconds]=60 [finish-seconds]=15 [rack-count]=3 [kill-at]=0 [restart-at]=0 [profile-at]=0)
+  declare -A plan=([setup-seconds]=15 [connect-seconds]=8 [seconds]=60 [finish-seconds]=15 [rack-count]=3 [kill-at]=0 [restart-at]=0 [profile-at]=0
+    [transfer-at]=0)
   run_options=(--servers "$server_list" --data-directory "$data_directory" --output-directory "$output_root/$name")
   IFS=, read -ra settings <<<"${run#*:}"
   for setting in "${settings[@]}"; do

@@ -17,7 +17,8 @@ type machineRecord struct {
 	name    string
 	samples []sample
 	// progress covers the machine's last restart.
-	progress []catchUp
+	progress  []catchUp
+	transfers []transfer
 }
 
 func newAccountingCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "pacelog-fleet", Short: "Record and report a run on separate machines", SilenceUsage: true}
-	root.AddCommand(newProbeCommand(), newReportCommand(), newAccountingCommand(), newCatchUpCommand(), newKafkaTopicCommand())
+	root.AddCommand(newProbeCommand(), newReportCommand(), newAccountingCommand(), newCatchUpCommand(), newTransferCommand(), newKafkaTopicCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
 	}

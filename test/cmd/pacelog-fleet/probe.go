@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -40,18 +41,15 @@ func newProbeCommand() *cobra.Command {
 		Short: "Answer and send TCP echoes, and print one JSON line per 5 s window",
 	}
 	listenAddress := command.Flags().String("listen", "", "`address` at which to answer echoes")
+	transferAddress := command.Flags().String("transfer-listen", "", "`address` at which to serve the transfer command")
 	targets := command.Flags().StringSlice("targets", nil, "`addresses` of other probes")
 	metricsURL := command.Flags().String("metrics", "", "`URL` of this machine's server metrics")
 	pidPath := command.Flags().String("pid-file", "", "`file` with the process ID of this machine's server")
 	peerAddress := command.Flags().String("peer-address", "", "`address` at which that server accepts its peers")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, p := command.Context(), &probe{}
-		if *listenAddress != "" {
-			listener, err := new(net.ListenConfig).Listen(ctx, "tcp", *listenAddress)
-			if err != nil {
-				return err
-			}
-			go serveEchoes(listener)
+		if err := errors.Join(startServer(ctx, *listenAddress, serveEchoes), startServer(ctx, *transferAddress, serveTransfers)); err != nil {
+			return err
 		}
 		for _, target := range *targets {
 			go func() {
@@ -80,7 +78,26 @@ func newProbeCommand() *cobra.Command {
 	return command
 }
 
+// startServer does nothing if address is empty.
+func startServer(ctx context.Context, address string, serve func(net.Listener)) error {
+	if address == "" {
+		return nil
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err == nil {
+		go serve(listener)
+	}
+	return err
+}
+
 func serveEchoes(listener net.Listener) {
+	serveConnections(listener, func(conn net.Conn) {
+		_, _ = io.Copy(conn, conn) // the sender dials again
+	})
+}
+
+// serveConnections returns when listener is closed.
+func serveConnections(listener net.Listener, serve func(net.Conn)) {
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
@@ -88,7 +105,7 @@ func serveEchoes(listener net.Listener) {
 		}
 		go func() {
 			defer conn.Close()
-			_, _ = io.Copy(conn, conn) // the sender dials again
+			serve(conn)
 		}()
 	}
 }

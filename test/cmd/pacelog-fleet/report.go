@@ -118,10 +118,12 @@ func readRun(directories []string) (*run, error) {
 	for _, directory := range directories {
 		var samples []sample
 		var events []catchUp
+		var transfers []transfer
 		parsers := map[string]func([]byte) error{
 			"t3.json": addResult, "t5.json": addResult,
 			"probe.jsonl":    func(content []byte) (err error) { samples, err = parseLines[sample](content); return err },
 			"catch-up.jsonl": func(content []byte) (err error) { events, err = parseLines[catchUp](content); return err },
+			"transfer.jsonl": func(content []byte) (err error) { transfers, err = parseLines[transfer](content); return err },
 		}
 		for name, parse := range parsers {
 			path := filepath.Join(directory, name)
@@ -136,7 +138,7 @@ func readRun(directories []string) (*run, error) {
 		r.windows.addSamples(samples)
 		r.catchUps.addEvents(events)
 		lastStart := slices.IndexFunc(events, func(event catchUp) bool { return event.StartTime == events[len(events)-1].StartTime })
-		r.machines = append(r.machines, machineRecord{getMachineName(directory), samples, events[max(lastStart, 0):]})
+		r.machines = append(r.machines, machineRecord{getMachineName(directory), samples, events[max(lastStart, 0):], transfers})
 	}
 	if len(results) == 0 {
 		return nil, fmt.Errorf("no t3.json or t5.json in %q", directories)
@@ -169,6 +171,6 @@ func writeReport(output io.Writer, directories []string) error {
 			w.usage.PeerPackets/appendCount, w.usage.ResidentBytes/(1<<20),
 			w.totals.sumMetric("pacelog_replicas_in_step"), w.attributeLatency(p99, lag))
 	}
-	fmt.Fprint(table, "\n", r.catchUps.formatLines(result.StartTime), result.FormatSummary())
+	fmt.Fprint(table, "\n", r.catchUps.formatLines(result.StartTime), formatTransfers(r.machines, result.StartTime), result.FormatSummary())
 	return errors.Join(table.Flush(), result.Err())
 }
