@@ -2,8 +2,10 @@ package transport
 
 import (
 	"net"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,6 +47,40 @@ func BenchmarkRoundTrip(b *testing.B) {
 			client.Send(2, Live, make([]byte, 1024))
 			<-done
 			b.ReportMetric(float64(getCPUNanoseconds(b)-startCPU)/float64(b.N), "cpu-ns/op")
+		})
+	}
+}
+
+// BenchmarkBulkBesideBusyLoop sends frames of 512 KiB within a window of 8 MiB, while each batch of one node takes 20 ms.
+func BenchmarkBulkBesideBusyLoop(b *testing.B) {
+	const frameBytes, windowFrameCount, batchTime = 512 << 10, 16, 20 * time.Millisecond
+	for _, busySide := range []string{"sender", "receiver"} {
+		b.Run(busySide, func(b *testing.B) {
+			sender, receiver := newTestNode(b, 1), newTestNode(b, 2)
+			receipts := make(chan struct{}, windowFrameCount)
+			receiver.onFrame = func(ids.Node, Lane, []byte) { receipts <- struct{}{} }
+			connectNodes(b, sender, receiver)
+			busyLoop := map[string]*testNode{"sender": sender, "receiver": receiver}[busySide].loop
+			var isFinished atomic.Bool
+			defer isFinished.Store(true)
+			var runBatch func()
+			runBatch = func() {
+				if time.Sleep(batchTime); !isFinished.Load() {
+					busyLoop.Post(runBatch)
+				}
+			}
+			go busyLoop.Post(runBatch)
+			frame := make([]byte, frameBytes)
+			b.SetBytes(frameBytes)
+			b.ResetTimer()
+			for index := range b.N + windowFrameCount {
+				if index >= windowFrameCount {
+					<-receipts
+				}
+				if index < b.N {
+					require.True(b, sender.Send(2, Bulk, frame))
+				}
+			}
 		})
 	}
 }

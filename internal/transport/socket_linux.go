@@ -10,10 +10,6 @@ import (
 	"pacelog/internal/loop"
 )
 
-// bulkUnsentBytes limits the Bulk data that waits unsent in the kernel, where the pacer can neither
-// see nor cancel it. Unlike a small send buffer, it does not limit the bytes in flight.
-const bulkUnsentBytes = 128 << 10
-
 // minRetransmissionTimeout replaces the kernel's 200 ms, for which one timeout would stop all commits through a peer.
 // It also bounds the socket's delayed acknowledgements. A peer without it delays them for 40 ms, which would look like loss.
 const minRetransmissionTimeout = 20 * time.Millisecond
@@ -57,9 +53,9 @@ func configureSocket(conn net.Conn, lane Lane, peerHasShortRetransmission bool) 
 	controlErr := controlSocket(conn, func(descriptor uintptr) {
 		// Data lanes have no keepalives, so the kernel ends them when data stays unacknowledged.
 		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceTimeout.Milliseconds()))
-		if err == nil && lane == Bulk {
-			err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bulkUnsentBytes)
-		} else if err == nil {
+		// Bulk keeps the host's settings. Its writer learns of free buffer space once per batch of the loop, so
+		// TCP_NOTSENT_LOWAT or a small SO_SNDBUF would limit the throughput of a busy node.
+		if err == nil && lane != Bulk {
 			// The host can forbid the first, and Linux before 6.15 lacks the second. Either costs only latency.
 			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
 			if peerHasShortRetransmission {
