@@ -18,12 +18,13 @@ import (
 const (
 	// silenceTimeout ends a connection whose peer has lost power or is cut off.
 	silenceTimeout = 3 * time.Second
-	// maxPostedBytes bounds what a connection has posted to the loop and the loop has not run, beyond
-	// the frames of one read. At the bound the reader waits, and TCP holds the sender back.
-	maxPostedBytes = 1 << 20
 	// frameOverheadBytes is charged per frame, so that the bound covers empty frames.
 	frameOverheadBytes = 64
 )
+
+// maxPostedBytes bounds what a connection has posted to the loop and the loop has not run, beyond the frames of one read.
+// At the bound the reader waits, and TCP holds the sender back. It is also the most that one batch of a busy loop receives.
+var maxPostedBytes = [LaneCount]int64{Control: 1 << 20, Live: 1 << 20, Bulk: 4 << 20}
 
 // readBufferBytes is the most that one read takes. A longer payload is read into its own allocation.
 var readBufferBytes = [LaneCount]int{Control: 8 << 10, Live: 64 << 10, Bulk: 8 << 10}
@@ -161,7 +162,7 @@ func (t *TCP) runReader(c *connection) error {
 		if err != nil {
 			return err
 		}
-		for c.postedBytes.Load() > maxPostedBytes {
+		for c.postedBytes.Load() > maxPostedBytes[c.lane] {
 			c.leaveLoop()
 			select {
 			case <-c.wakeReader:
@@ -216,7 +217,7 @@ func (t *TCP) postPayloads(c *connection, payloads [][]byte) {
 				t.handler.HandleFrame(c.remote.node, c.lane, payload)
 			}
 		}
-		if c.postedBytes.Add(-chargedBytes)+chargedBytes > maxPostedBytes {
+		if c.postedBytes.Add(-chargedBytes)+chargedBytes > maxPostedBytes[c.lane] {
 			select {
 			case c.wakeReader <- struct{}{}:
 			default:

@@ -241,8 +241,8 @@ func TestStalledLoopBoundsBothEndsAndBuffersShrink(t *testing.T) {
 	}
 	for _, c := range b.getConnections() {
 		if c.lane == Bulk {
-			waitUntil(t, "reader at its bound", func() bool { return c.postedBytes.Load() > maxPostedBytes })
-			require.Less(t, c.postedBytes.Load(), int64(maxPostedBytes+2*len(frame)))
+			waitUntil(t, "reader at its bound", func() bool { return c.postedBytes.Load() > maxPostedBytes[Bulk] })
+			require.Less(t, c.postedBytes.Load(), maxPostedBytes[Bulk]+int64(2*len(frame)))
 		}
 	}
 	resumeLoop()
