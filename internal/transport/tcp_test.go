@@ -251,7 +251,9 @@ func TestStalledLoopBoundsBothEndsAndBuffersShrink(t *testing.T) {
 	waitUntil(t, "buffers released", func() bool {
 		queue.mutex.Lock()
 		defer queue.mutex.Unlock()
-		return cap(queue.pending.payloads.Buffer)+cap(queue.writing.payloads.Buffer)+cap(queue.encoded.Buffer) <= 2*maxIdleBufferBytes
+		// The writer goroutine owns encoded while writing is not empty.
+		return queue.writing.getSize() == 0 &&
+			cap(queue.pending.payloads.Buffer)+cap(queue.writing.payloads.Buffer)+cap(queue.encoded.Buffer) <= 2*maxIdleBufferBytes
 	})
 }
 
