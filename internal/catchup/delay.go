@@ -35,6 +35,7 @@ type delayEstimator struct {
 	hasSample     bool          // in this tick
 	baseRoundTrip time.Duration // of the previous tick
 	meanDelay     time.Duration
+	usual         usualRoundTrip
 }
 
 // recordSample lets the baseline rise only if isUnloaded, or a standing queue would become part of it.
@@ -69,7 +70,7 @@ func (d *delayEstimator) getBaseRoundTrip(now time.Duration) time.Duration {
 }
 
 // updateJitter is called in each tick with the results of getQueueDelay and getBaseRoundTrip.
-func (d *delayEstimator) updateJitter(queueDelay, baseRoundTrip time.Duration, areWindowsSmall bool) {
+func (d *delayEstimator) updateJitter(queueDelay, baseRoundTrip, budget time.Duration, areWindowsSmall bool) {
 	d.hasSample = false
 	if !areWindowsSmall { // jitter is relative to the baselines, which a transfer lets fall to the very lowest samples
 		d.jitter += max(d.baseRoundTrip-baseRoundTrip, 0)
@@ -78,9 +79,16 @@ func (d *delayEstimator) updateJitter(queueDelay, baseRoundTrip time.Duration, a
 	d.meanDelay += (queueDelay - d.meanDelay) / 64
 	if areWindowsSmall {
 		d.smallTickCount++
+		d.usual.recordTick(baseRoundTrip + queueDelay)
 		d.jitter += (queueDelay - d.jitter) / time.Duration(min(8+d.smallTickCount/4, 32))
 		d.meanDelay = max(d.meanDelay, d.jitter)
 	} else {
+		if d.smallTickCount > 0 && baseRoundTrip > 0 {
+			// On a busy host the baselines drift within seconds. They cannot rise during the transfer, so one that is low at
+			// its start would make the usual delay count as the transfer's. A drift within budget only slows it a little.
+			d.jitter = max(d.jitter, d.usual.getMedian()-baseRoundTrip-budget)
+			d.meanDelay = max(d.meanDelay, d.jitter)
+		}
 		d.smallTickCount = 0
 		d.jitter = min(d.jitter-d.jitter/2048, 2*d.meanDelay) // a window that shrinks again measures it anew
 	}

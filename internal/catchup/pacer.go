@@ -55,7 +55,8 @@ func (p *pacer) takeReplayBytes(now time.Duration) int {
 // adjustLimits is called in each tick. The byte counts are the totals of this node's backfill.
 func (p *pacer) adjustLimits(now time.Duration, current load.Load, latencyFactor float64, sentBytes, receivedBytes int64, isDiskBacklogged bool) {
 	rawDelay := p.delays.getQueueDelay(now)
-	p.delays.updateJitter(rawDelay, p.delays.getBaseRoundTrip(now), p.receiveWindow.isSmall() && p.sendWindow.isSmall() && p.replay.isSmall())
+	p.delays.updateJitter(rawDelay, p.delays.getBaseRoundTrip(now), current.Budget.Network,
+		p.receiveWindow.isSmall() && p.sendWindow.isSmall() && p.replay.isSmall())
 	queueDelay := p.delays.getOwnDelay(rawDelay, current.Budget.Network)
 	// A smaller delay than the jitter cannot be told from it.
 	budget, ingressBudget := max(current.Budget.Network, p.delays.jitter, 1), max(current.GetIngressBudget(), p.delays.jitter, 1)
@@ -65,6 +66,7 @@ func (p *pacer) adjustLimits(now time.Duration, current load.Load, latencyFactor
 	p.sendWindow.adjustSize(queueDelay, budget)
 	p.sendRate.UpdateOverPeriods(now, sentBytes, throughputRisePeriod, throughputFallPeriod)
 	p.sendWindow.limitToThroughput(p.sendRate.PerSecond, current.RoundTrip+2*p.delays.jitter+burstBudgetFactor*budget, initialWindowBytes)
+	p.sendWindow.raiseToThroughput(p.egressRate.PerSecond, p.delays.jitter)
 
 	if current.Redundancy >= load.Awaited {
 		queueDelay = p.delays.getStandingDelay(rawDelay) // bursts on its link delay no commit

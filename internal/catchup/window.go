@@ -70,3 +70,9 @@ func (w *window) adjustSize(queueDelay, targetDelay time.Duration) {
 func (w *window) limitToThroughput(bytesPerSecond float64, cycleTime time.Duration, minBytes float64) {
 	w.bytes = min(w.bytes, max(bytesPerSecond*cycleTime.Seconds(), minBytes))
 }
+
+// raiseToThroughput undoes a decrease that cannot have been needed: a link that carries bytesPerSecond sends such a window
+// within toleratedDelay. A longer delay has another cause, such as busy peers.
+func (w *window) raiseToThroughput(bytesPerSecond float64, toleratedDelay time.Duration) {
+	w.bytes = max(w.bytes, bytesPerSecond*toleratedDelay.Seconds())
+}
