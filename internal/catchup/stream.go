@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// minRequestBytes covers the error of a small gap's estimate.
-	minRequestBytes = 32 << 10
+	// A request exceeds the estimate of its gap by minRequestBytes and 1/requestMarginDivisor, which cover that estimate's
+	// error. What its answer does not use takes window space without moving data.
+	minRequestBytes      = 32 << 10
+	requestMarginDivisor = 4
 	// maxPipelineDepth bounds the unanswered requests of a stream.
 	maxPipelineDepth = 16
 	// A stream times out after minStreamTimeout without an answer, doubling with each consecutive
@@ -198,7 +200,7 @@ func (r *receiver) sendRequests() {
 			r.closeStream(b)
 			continue
 		}
-		chunkBytes := min(getChunkBytes(r.window, b.disk, iosched.BackfillWrite), max(2*b.plan.bytes, minRequestBytes))
+		chunkBytes := min(getChunkBytes(r.window, b.disk, iosched.BackfillWrite), b.plan.bytes+b.plan.bytes/requestMarginDivisor+minRequestBytes)
 		bytes := max(chunkBytes, stream.blockBytes, min(stream.blockBytes*9/8, r.window.maxBytes))
 		if !r.hasRoom(bytes) {
 			return
