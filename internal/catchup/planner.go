@@ -24,7 +24,7 @@ const (
 	// A running transfer changes its source only to save this share of its time, and at least
 	// minSwitchGainSeconds.
 	minSwitchGain        = 0.5
-	minSwitchGainSeconds = 1
+	minSwitchGainSeconds = 0.25
 )
 
 // offer is a source's answer to a query.
