@@ -40,7 +40,7 @@ func (c *Coordinator) tickBypass() {
 		c.Now()%(alternationPeriod*time.Duration(2+c.Config.ID%2)) < alternationPeriod
 	var totalRate, promptRate, blockedPressure float64
 	isFillingGaps, groups := c.CatchUp.IsReceiving() || c.Reuse.IsReusing(), c.Groups.ListActiveGroups()
-	plan := c.planRelease(groups)
+	plan := c.planRelease(groups, movingBytes)
 	isFillingGaps = isFillingGaps || plan.releasingCount > 0 && c.redundancy != load.Needed
 	for _, g := range groups {
 		isPossible := (isAllowed || isForced || g.IsBypassingWAL()) && c.Stores.HasOpenStore(g) &&

@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"math"
 	"time"
 
 	"pacelog/internal/node/group"
@@ -12,6 +13,9 @@ const (
 	maxReleasingCount = 128
 	// minBypassTime lets the backfill reach its rate, because a complete replica cannot return to the bypass.
 	minBypassTime = 2 * time.Second
+	// Filled replicas leave from releaseLeadTime before the end of a backfill that does not wait for its disk. Their syncs
+	// then overlap the transfer, and the WAL gets at most that much more of the live records.
+	releaseLeadTime = 2 * time.Second
 	// The WAL gets what these multiples of the backfill and of the live records leave of usableDiskShare.
 	liveRateFactor       = 2.5
 	usableDiskShare      = 0.75
@@ -28,7 +32,7 @@ type releasePlan struct {
 	releasingCount int
 }
 
-func (c *Coordinator) planRelease(groups []*group.Group) (plan releasePlan) {
+func (c *Coordinator) planRelease(groups []*group.Group, movingBytes int64) (plan releasePlan) {
 	var totalRate, promptRate float64
 	for _, g := range groups {
 		if totalRate += g.ByteRate.PerSecond; !g.IsBypassingWAL() {
@@ -40,12 +44,16 @@ func (c *Coordinator) planRelease(groups []*group.Group) (plan releasePlan) {
 	}
 	walRate := -1.0
 	// Without WAL writes no stall reveals a throttle, so the measured bandwidth may be that of the device behind it.
-	if c.isBypassAllowed && c.Now()-c.bypassStartTime >= minBypassTime && c.CatchUp.GetWriteDelay() < c.Load.Budget.Target {
+	isDiskPrompt := c.isBypassAllowed && c.CatchUp.GetWriteDelay() < c.Load.Budget.Target
+	if isDiskPrompt && c.Now()-c.bypassStartTime >= minBypassTime {
 		walRate = usableDiskShare*c.Load.Device.BytesPerSecond - backfillGrowthFactor*c.CatchUp.GetReceiveRate() - liveRateFactor*totalRate
 	}
 	// Each change costs every replica a sync, so the thresholds differ.
 	c.hasRoomForAll = walRate > 2*totalRate || c.hasRoomForAll && walRate > totalRate
 	plan.spareRate, plan.hasRoomForAll = walRate-promptRate, c.hasRoomForAll
+	if isDiskPrompt && float64(movingBytes) < releaseLeadTime.Seconds()*c.CatchUp.GetReceiveRate() {
+		plan.spareRate = math.Inf(1)
+	}
 	return plan
 }
 
