@@ -125,6 +125,11 @@ func (s *Scheduler) ObserveLoad(current load.Load) {
 	s.latency.observeLateness(now, excess, hasCommits)
 	s.allowance.observeLateness(now, excess)
 	s.load, s.budget = current, current.GetDiskBudget()
+	if current.Redundancy != load.Needed && s.throttle.limit > 0 && !s.throttle.isConfirmed {
+		// A guess spares appends the stalls that would confirm it, but every group has a quorum without this node. On a busy
+		// host most guesses are wrong, and each would hold the catch-up for over a second.
+		s.throttle.forgetLimit()
+	}
 	s.meanLoopDelay += (min(current.LoopDelay, current.Budget.Target) - s.meanLoopDelay) / loopDelayAverageCount
 	if current.IsSaturated() {
 		s.yieldEndTime = now + yieldDuration
