@@ -235,8 +235,15 @@ func (r *Replica) GetRecentAppendTime(offset int64) int64 {
 // VisitRecent calls visit for consecutive batches in memory, from the one that contains offset, until it
 // returns false.
 func (r *Replica) VisitRecent(offset int64, visit func(batch.Batch) bool) {
-	for _, current := range r.recent.getFrom(offset) {
-		if current.start > offset || !visit(current.Data) {
+	r.VisitRecentRanges(offset, func(data batch.Batch, _ segment.Range) bool { return visit(data) })
+}
+
+// VisitRecentRanges is VisitRecent with the offsets of each batch, whose header is unlikely to be in the CPU's cache.
+func (r *Replica) VisitRecentRanges(offset int64, visit func(batch.Batch, segment.Range) bool) {
+	batches := r.recent.getFrom(offset)
+	for index := range batches {
+		current := &batches[index]
+		if current.start > offset || !visit(current.Data, segment.Range{Start: current.start, End: current.end}) {
 			return
 		}
 		offset = current.end

@@ -62,12 +62,12 @@ func (c *coldSelection) collectMemoryPart(index, limitBytes int, isFirst bool) (
 	if isReplay {
 		c.initLimit(index)
 	}
-	g.VisitRecent(part.NextOffset, func(data batch.Batch) bool {
-		if data.GetBaseOffset() >= r.request.getReadEnd(part) || (size+len(data) > limitBytes && (!isFirst || size > 0)) ||
+	g.VisitRecentRanges(part.NextOffset, func(data batch.Batch, offsets segment.Range) bool {
+		if offsets.Start >= r.request.getReadEnd(part) || (size+len(data) > limitBytes && (!isFirst || size > 0)) ||
 			isReplay && c.servedBytes+size >= c.maxBytes {
 			return false
 		}
-		part.Chunks, part.NextOffset, size = append(part.Chunks, data), data.GetNextOffset(), size+len(data)
+		part.Chunks, part.NextOffset, size = append(part.Chunks, data), offsets.End, size+len(data)
 		return true
 	})
 	if s.Counters.ReadBytes += int64(size); isReplay {
