@@ -127,6 +127,25 @@ func TestNodeRoundConfirmsOnlyWhileItsEpochIsUnchanged(t *testing.T) {
 	require.Less(t, leader.ConfirmRound(2), uint64(2))
 }
 
+func TestRoundAwaitsAReplyOnlyIfNoFollowerNeedsAHeartbeat(t *testing.T) {
+	sole := newTestCluster(t, 1)
+	sole.runFor(time.Second)
+	require.False(t, sole.nodes[1].RequestRound())
+
+	c := newTestCluster(t, 3)
+	c.runFor(time.Second)
+	leader := c.nodes[1]
+	leader.GetLink(2).Epoch, leader.GetLink(3).Epoch = c.nodes[2].epoch, c.nodes[3].epoch
+	require.True(t, leader.RequestRound())
+	require.Zero(t, leader.ConfirmRound(1))
+	require.Empty(t, c.inflight)
+
+	leader.GetLink(3).Epoch++
+	require.False(t, leader.RequestRound())
+	leader.GetLink(3).IsAlive = false
+	require.True(t, leader.RequestRound())
+}
+
 func TestJointMembershipEndsOnlyWhenTheNewVotersHoldTheLog(t *testing.T) {
 	c := newTestCluster(t, 5)
 	placements := []Placement{{1, 1, true}, {2, 1, true}, {3, 1, true}}

@@ -10,13 +10,20 @@ package raft
 // While no elections run, a read of any number of groups therefore costs one message per peer node.
 
 // RequestRound asks the host to include the voters' nodes in its next read round. It requires the Leader role.
-func (g *Group) RequestRound() {
+// awaitsReply means that ConfirmRound would neither confirm that round nor send a heartbeat until a node has answered it.
+func (g *Group) RequestRound() (awaitsReply bool) {
+	needsHeartbeat := false
 	for _, f := range g.leader.followers {
 		if !f.isSelf && f.member.CanVote() {
 			f.link.NeedsRound = true
+			awaitsReply, needsHeartbeat = true, needsHeartbeat || !f.hasCurrentEpoch() && f.isAlive()
 		}
 	}
+	return awaitsReply && !needsHeartbeat
 }
+
+// hasCurrentEpoch reports that the follower's node can answer a round for it.
+func (f *follower) hasCurrentEpoch() bool { return f.epoch == f.link.Epoch && f.epoch != 0 }
 
 // ConfirmRound returns the latest round that a quorum has confirmed. startedRound is the latest that has
 // started; followers whose node cannot vouch for them are asked for it. It requires the Leader role.
@@ -27,7 +34,7 @@ func (g *Group) ConfirmRound(startedRound uint64) uint64 {
 		switch f := l.followers[i]; {
 		case f.isSelf:
 			return startedRound
-		case f.epoch == f.link.Epoch && f.epoch != 0:
+		case f.hasCurrentEpoch():
 			return max(f.round, f.link.Round)
 		case f.sentRound < startedRound:
 			g.sendHeartbeat(f)

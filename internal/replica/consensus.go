@@ -124,7 +124,7 @@ func (r *Replica) AppendFollowerEpochs(epochs []uint64) []uint64 {
 	return r.consensus.AppendFollowerEpochs(epochs)
 }
 
-func (r *Replica) RequestRound() { r.consensus.RequestRound() }
+func (r *Replica) RequestRound() (awaitsReply bool) { return r.consensus.RequestRound() }
 
 func (r *Replica) ConfirmRound(startedRound uint64) uint64 {
 	return r.consensus.ConfirmRound(startedRound)

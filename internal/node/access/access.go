@@ -31,7 +31,7 @@ func (v *Verifier) Init(context *process.Context, dependencies Dependencies) {
 type groupState struct {
 	confirmations []confirmation
 	isConfirming  bool // listed in the node's read rounds
-	// awaitedRound is that of the first confirmation, once all were checked after the start of their rounds, or 0.
+	// awaitedRound is that of the first confirmation, once none needs a check before a reply, or 0.
 	awaitedRound uint64
 }
 

@@ -105,14 +105,18 @@ func (v *Verifier) confirmReplica(id ids.Group, consistency Consistency, clientT
 	case consistency == Local:
 		v.confirmCurrentReplica(g, done)
 	case g.GetRole() == raft.Leader:
-		g.RequestRound()
-		getState(g).awaitedRound = 0
+		round := v.Rounds.RequestRound()
+		if awaitsReply := g.RequestRound(); !awaitsReply {
+			getState(g).awaitedRound = 0
+		} else if len(getState(g).confirmations) == 0 {
+			getState(g).awaitedRound = round // a check at its start would only miss the cache
+		}
 		if !getState(g).isConfirming {
 			getState(g).isConfirming = true
 			v.waiting = append(v.waiting, g)
 		}
 		getState(g).confirmations = append(getState(g).confirmations, confirmation{
-			term: g.GetTerm(), round: v.Rounds.RequestRound(), deadline: v.Now() + ConfirmationTimeout, done: done,
+			term: g.GetTerm(), round: round, deadline: v.Now() + ConfirmationTimeout, done: done,
 		})
 	case CanServeAsFollower(g):
 		v.confirmFollower(g, func(g *group.Group, err error) {

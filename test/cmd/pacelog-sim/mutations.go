@@ -49,7 +49,7 @@ var mutations = []mutation{
 	{"acknowledge-replaced-entry", []edit{{"replica", "case w.index <= commit && term == w.term:", "case w.index <= commit:"}}},
 	{"read-without-read-index", []edit{{"node/access", "g.ConfirmRound(v.Rounds.GetStartedRound()) >= first.round:", "true:"}}},
 	{"read-before-first-commit", []edit{{"node/access", " && g.IsEstablishedLeader()", ""}}},
-	{"read-confirmed-by-live-node", []edit{{"raft", "case f.epoch == f.link.Epoch && f.epoch != 0:", "case f.epoch != 0:"}}},
+	{"read-confirmed-by-live-node", []edit{{"raft", "case f.hasCurrentEpoch():", "case f.epoch != 0:"}}},
 	{"leader-reports-applied-index", []edit{{"node/group", "if !isLeader {", "if true {"}}},
 	{"label-with-checkpoint-index", []edit{{"replica", "return h.indexBeforeGap, offset", "return r.consensus.GetCommitIndex(), offset"}}},
 	{"understate-applied-index", []edit{{"replica", "return r.consensus.GetCommitIndex(), offset", "return r.consensus.GetCommitIndex() / 2, offset"}}},
