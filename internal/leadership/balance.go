@@ -75,9 +75,24 @@ func (b *balancer) evenLoads() {
 	for i := range quietFirst {
 		b.moveGroup(&quietFirst[i], "", func(node ids.Node, health *Health) bool { return b.evensCount(&quietFirst[i], node, health) })
 	}
+	// Where groups that are too busy to move cause the difference, the others would use up their leader change of the minute
+	// and gain nothing.
+	if b.sumMovableTraffic()*trafficToleranceDivisor <= b.Self.BytesPerSecond {
+		return
+	}
 	for i := range b.Groups {
 		b.moveGroup(&b.Groups[i], "", func(node ids.Node, health *Health) bool { return b.evensTraffic(&b.Groups[i], node, health) })
 	}
+}
+
+// sumMovableTraffic counts the groups that are small enough for any of their followers, whose turn need not be due.
+func (b *balancer) sumMovableTraffic() (bytesPerSecond int64) {
+	for i := range b.Groups {
+		if group := &b.Groups[i]; slices.ContainsFunc(group.InStep, func(node ids.Node) bool { return b.fitsPeer(group, b.ensurePeer(node)) }) {
+			bytesPerSecond += group.BytesPerSecond
+		}
+	}
+	return bytesPerSecond
 }
 
 // findImbalances returns the time between two turns of one peer. It ignores whether a peer may lead, so balanceDelay
@@ -133,12 +148,16 @@ func (b *balancer) hasTurn(group *Group, node ids.Node) bool {
 	return b.Now >= b.imbalances[node].nextTurnTime && (!group.IsSelfPreferred || slices.Contains(group.Preferred, node))
 }
 
-// evensTraffic reports whether the move lowers the larger of the two nodes' traffic by at least half of the group's, so
-// that noise cannot undo it. A group with under 1/balanceGroupDivisor of the mean is not worth a leader change.
+// fitsPeer reports whether the move lowers the larger of the two nodes' traffic by at least half of the group's, so that noise
+// cannot undo it.
+func (b *balancer) fitsPeer(group *Group, health *Health) bool {
+	return health.BytesPerSecond+group.BytesPerSecond*3/2 <= b.keptBytesPerSecond
+}
+
+// evensTraffic reports whether the move is due. A group with under 1/balanceGroupDivisor of the mean is not worth a leader change.
 func (b *balancer) evensTraffic(group *Group, node ids.Node, health *Health) bool {
 	return b.imbalances[node].lacksTraffic && b.hasTurn(group, node) &&
-		group.BytesPerSecond*balanceGroupDivisor*int64(b.keptCount) > b.keptBytesPerSecond &&
-		health.BytesPerSecond+group.BytesPerSecond*3/2 <= b.keptBytesPerSecond
+		group.BytesPerSecond*balanceGroupDivisor*int64(b.keptCount) > b.keptBytesPerSecond && b.fitsPeer(group, health)
 }
 
 // evensCount reports whether the move brings the counts closer, and creates no difference that evensTraffic would undo.

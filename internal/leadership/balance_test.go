@@ -111,3 +111,16 @@ func TestIdleLeadersDoNotOffsetBusyOnes(t *testing.T) {
 	f.runFor(10 * time.Minute)
 	require.Equal(t, transferCount, f.transferCount)
 }
+
+func TestQuietGroupsStayIfTheyCannotEvenTheTrafficOfHotOnes(t *testing.T) {
+	t.Parallel()
+	const hotCount = 4
+	f := newFleetModel(6, 2500, func(index int) int64 { return 500_000 / int64(index+50) })
+	for index, group := range f.groups {
+		if group.leader = group.replicas[index%3]; index < hotCount {
+			group.bytesPerSecond = 6_000_000
+		}
+	}
+	f.runFor(time.Minute)
+	require.LessOrEqual(t, f.transferCount, hotCount)
+}
