@@ -53,9 +53,11 @@ func (r *replayLimit) adjustBytes(queueDelay, budget time.Duration, isBesideBack
 // consumer that lags on a busy node would otherwise get too little per round trip to catch up.
 // It tolerates a delay of twice the budget. Beside a backfill, larger reads would take its disk time.
 func (r *replayLimit) raiseToThroughput(bytesPerSecond float64, budget time.Duration, isBesideBackfill bool) {
-	if isBesideBackfill {
+	switch {
+	case r.idleTickCount >= replayIdleTickCount: // a past peak of the traffic would size the first responses
+	case isBesideBackfill:
 		r.bytes = max(r.bytes, min(bytesPerSecond*budget.Seconds(), smallReplayBytes))
-	} else {
+	default:
 		r.bytes = max(r.bytes, min(bytesPerSecond*2*budget.Seconds(), maxReplayBytes))
 	}
 }

@@ -42,3 +42,9 @@ func TestQueueOfAReplayDoesNotBecomeTheBaseRoundTrip(t *testing.T) {
 	_, queueDelays := simulateReplay(50e6, 2000)
 	require.Less(t, queueDelays[len(queueDelays)-1], 10*time.Millisecond)
 }
+
+func TestPastThroughputDoesNotSizeTheFirstResponses(t *testing.T) {
+	limit := newPacer(0).replay
+	limit.raiseToThroughput(1e9, 4*time.Millisecond, false)
+	require.EqualValues(t, minReplayBytes, limit.bytes)
+}
