@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/node/walwriter"
 	"pacelog/internal/storage/iosched"
 	"pacelog/internal/storage/segment"
+	"pacelog/internal/storage/vfs"
 )
 
 // referenceWriteFactor times FlushBytes is the raw size of one write of references, which take about 6 bytes a batch.
@@ -41,6 +42,12 @@ func (p *segmentWrite) countRawBlockBytes() (size int64) {
 // a congested disk has queued would otherwise congest it for most of another second.
 func (p *segmentWrite) isWorthDeferring() bool {
 	return p.predatesDeferral && !p.hasReferences && 2*p.countEncodedBytes() > p.countRawBlockBytes()
+}
+
+// isSmallBesideTheWAL reports references that contain few batches themselves. The first ones of a deferral contain all
+// that precede it, and those of every replica at once would stall the WAL.
+func (p *segmentWrite) isSmallBesideTheWAL() bool {
+	return p.hasReferences && p.countEncodedBytes() <= max(p.countRawBlockBytes()/referenceWriteFactor, vfs.Alignment)
 }
 
 // GetOutput returns the current counts.

@@ -284,7 +284,7 @@ func (q *Flusher) startNextWrite(g *group.Group) {
 		}
 		q.ScheduleFlush(g)
 	})
-	startJob(scheduler, first.hasReferences && q.isDeferred(g), job)
+	startJob(scheduler, q.isDeferred(g) && first.isSmallBesideTheWAL(), job)
 }
 
 // restartFlush writes everything that the store lacks again, after a delay. Memory and the WAL still hold it.

@@ -24,3 +24,11 @@ func TestMergeStopsAtTheWindowAndAtAnUnencodedWrite(t *testing.T) {
 		require.EqualValues(t, index, block.Start)
 	}
 }
+
+func TestReferencesThatContainTheirBatchesArePaced(t *testing.T) {
+	newWrite := func(encodedBytes int) *segmentWrite {
+		return &segmentWrite{hasReferences: true, blocks: []segment.Block{{RawBytes: 256 << 10, Encoded: make([]byte, encodedBytes)}}}
+	}
+	require.True(t, newWrite(6<<10).isSmallBesideTheWAL())
+	require.False(t, newWrite(100<<10).isSmallBesideTheWAL())
+}
