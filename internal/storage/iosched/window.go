@@ -19,6 +19,9 @@ const (
 	initialWindowBytes = 192 << 10
 	// pressureFactor times the square of a class's pressure is the multiple of the WAL's device time that it may add.
 	pressureFactor = 4
+	// maxUnsaturatedFactor bounds that multiple until appends wait for admission. A longer window lengthens the next WAL write
+	// and so itself, and this one already gives the class most of the device.
+	maxUnsaturatedFactor = 1.25
 	// minOperationBytes keeps small operations from exhausting a limit on their number.
 	minOperationBytes = 64 << 10
 )
@@ -40,7 +43,11 @@ func (s *Scheduler) getRoomTime(now time.Duration, class Class) time.Duration {
 	}
 	// The WAL's bytes are the input of a class under pressure, so it must keep up with them.
 	if pressure := s.queues[class].pressure; class == Flush || s.load.IsSaturated() {
-		window += scaleDuration(max(s.wal.meanTime, s.budget.Disk), pressureFactor*pressure*pressure)
+		factor := pressureFactor * pressure * pressure
+		if !s.load.IsSaturated() {
+			factor = min(factor, maxUnsaturatedFactor)
+		}
+		window += scaleDuration(max(s.wal.meanTime, s.budget.Disk), factor)
 	}
 	return window - s.queuedTime + s.getHeadProgress(now)
 }
