@@ -15,13 +15,11 @@ const (
 	// maxPipelinedBatchTime bounds the tasks before a flush. It exceeds those of a usual cycle, because the peers' frames stay in
 	// their sockets until all have run. See journal/cycle-length.md.
 	maxPipelinedBatchTime = 5 * time.Millisecond
-	// minRepollDelay is the time since a batch's poll from which a second one finds enough input to repay its cost.
-	minRepollDelay = 100 * time.Microsecond
 )
 
 // pipeline decides when socket I/O leaves the loop. A cycle lasts from one end of DeferInput to the next.
 //
-// A pipelined loop stays on one goroutine, which polls in the first batch of a cycle, and sleeps until the next once it has no
+// A pipelined loop stays on one goroutine, which polls once per cycle, and sleeps until the next once it has no
 // task. Other goroutines read the ready sockets. A task may thus wait for a cycle. See journal/dense-servers.md.
 type pipeline struct {
 	isActive        atomic.Bool
@@ -66,24 +64,6 @@ func (s *Socket) IsLoopPipelined() bool { return s.loop.IsPipelined() }
 // ReadWithoutDelay makes even a pipelined loop run the reader itself, before the tasks of a batch. It is for the few
 // sockets that carry many messages per read, and must precede StartReader.
 func (s *Socket) ReadWithoutDelay() { s.input.isUrgent = true }
-
-// runPipelinedTasks runs the queued tasks, then those that the readers have posted meanwhile, and then those of a second poll.
-// Input that misses the flush waits for a whole cycle, at each of the three hops of a commit. The number of passes is fixed,
-// because a task may post its own continuation. See journal/serial-loop.md. It is called, and returns, with the mutex held.
-func (l *Realtime) runPipelinedTasks(hasPolled bool) {
-	startTime := l.Now()
-	isExpired := func() bool { return l.Now()-startTime >= maxPipelinedBatchTime }
-	if l.tasks.runUntil(&l.mutex, isExpired); !hasPolled || isExpired() {
-		return
-	}
-	if l.tasks.runUntil(&l.mutex, isExpired); isExpired() {
-		return
-	}
-	if l.Now()-startTime >= minRepollDelay && len(l.readers.waiting) == 0 && !l.needsPoll {
-		l.pollSockets()
-	}
-	l.tasks.runUntil(&l.mutex, isExpired)
-}
 
 // sleepUntilInput blocks the thread until the end of DeferInput. It is called, and returns, with the mutex held.
 func (l *Realtime) sleepUntilInput() {

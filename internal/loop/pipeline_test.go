@@ -126,34 +126,6 @@ func TestLongPipelinedBatchIsFlushedInPartsAndInOrder(t *testing.T) {
 	}
 }
 
-func TestInputThatArrivesDuringTheTasksPrecedesTheFlush(t *testing.T) {
-	var isBusy atomic.Bool
-	l := startPipelinedLoop(t, &isBusy)
-	socket, client := connectSocket(t, l)
-	socket.ReadWithoutDelay()
-	batchIndexes := make(chan int64, 2)
-	socket.StartReader(func() {
-		buffer := make([]byte, 1)
-		for _, err := socket.Read(buffer); err == nil; _, err = socket.Read(buffer) {
-			isFirst := buffer[0] == 0
-			l.Post(func() {
-				if batchIndexes <- l.GetStatistics().BatchCount; isFirst {
-					_, _ = client.Write([]byte{1})
-					sleepPrecisely(minRepollDelay)
-				}
-			})
-		}
-	})
-	// A slow host may end some batches at maxPipelinedBatchTime.
-	require.Eventually(t, func() bool {
-		if _, err := client.Write([]byte{0}); err != nil {
-			return false
-		}
-		first, second := <-batchIndexes, <-batchIndexes
-		return first == second
-	}, testTimeout, time.Millisecond)
-}
-
 func TestUrgentReaderHasALongerTurnOnAPipelinedLoop(t *testing.T) {
 	var isBusy atomic.Bool
 	socket, client := connectSocket(t, startPipelinedLoop(t, &isBusy))

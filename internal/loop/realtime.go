@@ -153,12 +153,12 @@ func (l *Realtime) runBatch() bool {
 	}
 	l.signaledCount = 0
 	// Input stays in the sockets until the tasks of the last poll have run, so that timers do not wait behind more.
-	shouldPoll := !l.tasks.isInterrupted() && (l.needsPoll || !l.IsPipelined())
-	if shouldPoll {
+	if !l.tasks.isInterrupted() && (l.needsPoll || !l.IsPipelined()) {
 		l.pollSockets()
 	}
 	if l.IsPipelined() {
-		l.runPipelinedTasks(shouldPoll)
+		deadline := l.Now() + maxPipelinedBatchTime
+		l.tasks.runUntil(&l.mutex, func() bool { return l.Now() >= deadline })
 	} else {
 		l.tasks.runAll(&l.mutex)
 	}
