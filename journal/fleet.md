@@ -97,3 +97,5 @@ One 32-core machine carries three nodes of 8 cores and their generator, so it ca
 7. What does a link carry beside the live load, and for what do receivers and sources wait during a catch-up? The waits depend on the machines' tunnels and steal, which one machine lacks.
    Six servers at the fleet's load per server are the fewest that hold five replicas, so they are used for the traces.
 8. On 12 servers, how does the resulting code compare with 68409b15, and how far is it from that limit?
+
+[The waits](fleet-catch-up-waits.md) and [the comparison](where-the-time-goes.md#beside-a-measured-link) have the answers.

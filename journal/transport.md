@@ -17,7 +17,7 @@ Both ends share one Go scheduler here, so the second row parks no thread at all,
 
 ## Reading
 
-A reader posts all frames of one read as one task, and runs that task itself if the loop is idle. It stops reading when 1 MiB is posted and not yet run.
+A reader posts all frames of one read as one task, and runs that task itself if the loop is idle. It stops reading when 1 MiB is posted and not yet run, or 4 MiB on the bulk lane.
 
 Go reads once more, and gets `EAGAIN`, before it parks. Skipping that call on Go's poller would miss a FIN that arrives together with the last data, and fast failover depends on seeing it. The loop's own poller asks for `EPOLLRDHUP`, and so can skip it.
 
@@ -37,7 +37,7 @@ Go reads once more, and gets `EAGAIN`, before it parks. Skipping that call on Go
 - Data lanes close with Control, since they would otherwise stay half-open until their next write. For that reason `Close` ends the data lanes first, and waits until the peer has read them: a leadership transfer sent just before a shutdown must not be lost to the close of Control.
 - The keepalive carries the cluster ID. Two nodes that connect before either has joined a cluster are separated if they later join different ones.
 
-Bulk uses `TCP_NOTSENT_LOWAT` of 128 KiB and not a small `SO_SNDBUF`, which would also cap throughput on a long link.
+Bulk used `TCP_NOTSENT_LOWAT` of 128 KiB and not a small `SO_SNDBUF`, which would also cap throughput on a long link. On a busy node [it capped throughput too](fleet-catch-up-waits.md), and was removed.
 
 ## Retransmission timeouts
 

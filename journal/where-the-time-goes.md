@@ -184,10 +184,66 @@ A run at 600,000 appends/s did not start, because a port of the preceding Kafka 
 
 In the second run, one starved server was enough for a p99 of seconds while all were up. 31374aba had done better in that scenario, on other machines; the two builds were not run side by side, so a regression is not excluded.
 
-## What stands in the way
+### What stood in the way of that release
 
 - **50 ms cannot be shown on these machines at this load.** An append needs an echo from its client and one between servers. In the best window of any run at 300,000/s, those had a p99 of 31 and 18 ms, and appends 92 ms.
   The tunnel's one thread was 80% busy on a server.
 - **The loop is 68 to 100% busy** while its process uses 3 to 4 of 8 cores. Most of that is serial work, or time in which the host has taken the loop's core. With a rack away, the remaining servers have no reserve.
 - **A catch-up takes 1.8 to 7 times its limit, and 22 times when three of four returning servers were starved.** That limit is an idle link's. What the tunnels carry beside the load was not measured, so it is unknown how much of the rest is the send window's.
 - **A server with a third of its cores fails appends while a rack is away,** because its groups have no other majority. Kafka fails appends on the same hosts, and 3c06bf10 collapses. Only machines with dedicated cores and a real network can show what remains.
+
+## Beside a measured link
+
+9ad87a77 has [the changes for the fleet's catch-up](fleet-catch-up-waits.md). It ran in turn with 68409b15, in the order of the runs' numbers, on the 22 least disturbed of 26 machines. The load is 300,000 appends/s for 100 s with `max-merge=900`,
+and a rack is away from 15 to 75 s. Each of its servers fetched 344 to 361 MB. All 30 million acknowledged records of each run were verified. The hosts became more disturbed after the first pair.
+
+**The limit** is now the start, 0.8 s, plus those bytes at what the slowest link carried beside the load. The four returning machines received 214 to 303 MB/s of plain TCP before the series, and 148 to 210 after it.
+That gives **2.5 s**, and 3.2 s by the later measurement. Those transfers themselves raised the median append from 29 to 43 ms and from 56 to 81.
+
+| | 9ad87a77: runs 1, 3, 5 | 68409b15: runs 2, 4, 6 |
+|---|---|---|
+| **In step after, s** | **6.7; 6.1; 5.5** | **7.4; 8.8; 7.7** |
+| Times the limit of 2.5 s | 2.7; 2.4; 2.2 | 3.0; 3.5; 3.1 |
+| The process answers: half of the machines, the last, which is also 90% | 0.6, 0.9; 0.7, 0.8; 0.6, 0.8 | 0.6, 0.8; 0.5, 0.8; 0.6, 0.8 |
+| Counts for quorum, of the 2,338 replicas: half, 90%, the last | 1.3, 1.5, one not in the last sample; 1.3, 1.5, 2.1; 1.3, 1.9, 2.1 | 1.3, 1.4, 5.8; 1.2, 1.5, 2.1; 1.3, 1.9, 2.1 |
+| In step: half of the machines, the last | 6.4, 6.8; 4.7, 6.0; 5.3, 5.6 | 6.7, 7.5; 8.4, 8.9; 6.9, 7.8 |
+| In step, of the replicas: half, 90%, the last | 3.7, 5.2, 6.8; 3.7, 5.2, 6.0; 4.0, 5.3, 5.6 | 4.5, 6.7, 7.5; 5.4, 8.2, 8.9; 5.0, 7.3, 7.8 |
+| The returning machines' cores until 90%: server, tunnel, taken by the host, idle | 25-34, 13-15, 0-4, 47-62% | 22-32, 11-15, 0-11, 45-67% |
+| Their disks: busy; MB/s | 44-54%; 101-148 | 38-69%; 86-118 |
+| The sources' cores in the first 5 s: the same four shares; their loops | 36-47, 23-34, 0-17, 20-40%; 78-100% busy | 34-43, 14-35, 0-28, 21-35%; 81-100% busy |
+| An append before the kill: median, p99 in ms | 33, 90; 43, 148; 54, 321 | 46, 371; 62, 3,297; 59, 216 |
+| The echoes' p99 then: from the clients, between servers | 22, 17; 29, 27; 44, 37 | 76, 67; 87, 86; 43, 33 |
+| While the rack is away, in the median window | 70, 770; 206, 5,571; 180, 6,783 | 61, 227; 229, 10,813; 159, 1,425 |
+| The echoes' p99 then | 381, 82; 657, 203; 362, 124 | 56, 56; 452, 166; 539, 115 |
+| In the first 5 s of the catch-up | 114, 2,638; 195, 4,850; 202, 8,847 | 84, 440; 251, 8,847; 176, 1,597 |
+| The echoes' p99 then | 682, 88; 295, 112; 283, 214 | 116, 116; 391, 257; 1,044, 124 |
+| Failed appends | None; 47,563; none | None; 280,498; none |
+| The worst source's steal while the rack was away | Below 5; 14; 17% | Below 5; 28; 13% |
+| Delivery to the tailing consumers, p99 in s | 10; 26; 28 | 5.6; 69; 48 |
+| CPU per append before the kill, µs | 102; 103; 106 | 98; 96; 100 |
+
+**The catch-up is a quarter shorter, and misses twice the limit.** The p99 with a rack away was worse than 68409b15's in two pairs of three. In the first, the clients' echo was seven times worse too.
+In the third it was not, but the excess came from one load machine, which has the busiest producer: its p99 was 8.4 s, and the others' 0.9 to 1.9. With 68409b15 it had 1.0 s, at the same steal of 20%. That producer falls behind from about 185 ms, and the medians were 180 and 159 ms.
+**A regression for such a producer is not excluded,** and the CPU per append is 4 to 7% higher in each pair. Neither was traced to a commit.
+A seventh run, with the logging build, never formed its cluster because its files arrived late.
+
+The receivers mostly waited. Where their time went, over the 12 restarts of 9ad87a77:
+
+| Part | Seconds | In the limit |
+|---|---|---|
+| Until the process answers | 0.5 to 0.9 | 0.8 |
+| Then, until 5% of the bytes have arrived: checkpoints, offers, and the windows' growth | 0.8 to 1.4 | 0.1 |
+| From 5 to 95%, at 86 to 124 MB/s | 2.6 to 3.7 | 1.5 |
+| From 95% until in step | 0.2 to 2.2 | 0.1 |
+
+The last machines were last because of one or two replicas. In the first run, three had all others in step after 4.8 to 5.5 s, and fetched their last 2 to 4 MB at about 3 MB/s. Which group and source those were was not traced.
+
+## What stands in the way
+
+- **The sources have no reserve.** Their loops are 78 to 100% busy, and their tunnels take a quarter to a third of their cores. With [larger windows](fleet-catch-up-waits.md#what-failed), a trace showed 110 MB/s per receiver while the sources' round trips rose by 30 to 140 ms.
+  One source's rose by 130 ms while it sent 2 MB/s. The limit's transfer ignores that delay, and the pacer may not.
+- **A slow source holds the receiver's window.** In that trace, two of eight sources each had about 30 requests waiting for 0.3 to 0.7 s, a third of the receivers' 32 MiB. A receiver learns a source's speed only from its answers.
+- **The first second** is several round trips through busy loops, and a window that grows by a quarter per tick. A larger start raised the model's p99.
+- **A receiver that loses time to its host is slow throughout.** In runs of an intermediate build, one with 13 to 28% steal took 6.8 to 8.9 s, and one with 60% was not in step after 25 s. Their links carried 217 and 118 MB/s.
+- **50 ms cannot be shown on these machines at this load.** No window of the six runs held it. An append needs an echo from its client and one between servers, and with a rack away each of those alone had a p99 above 50 ms.
+- **Appends fail while a rack is away** if a source loses a fifth of its time, or if the latency exceeds what [the busiest producer's five batches](fleet-catch-up-waits.md#why-appends-fail-while-a-rack-is-away) cover. Only machines with dedicated cores and a real network can show what remains.
