@@ -11,6 +11,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [append-cost](append-cost.md): Assembly for the codecs, and where the rest of an append's processor time goes.
 - [assembly-removal](assembly-removal.md): What removing that assembly cost.
 - [cycle-length](cycle-length.md): A busy loop runs all tasks of a cycle before its shards, and no helper spins.
+- [serial-loop](serial-loop.md): The account of a saturated loop, and what shortened a commit.
 - [small-nodes](small-nodes.md): A node with one core starts no pipeline.
 - [elections](elections.md): Liveness per pair of nodes, membership changes, and nodes that lose their disks.
 - [vote-requests](vote-requests.md): A candidate requests votes while it syncs its own.
@@ -67,6 +68,8 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [catch-up-bytes](catch-up-bytes.md): A bypass without writes, when to defer, split gaps, and the cost of retention.
 - [catch-up-attribution](catch-up-attribution.md): A backfill yields only to the delay that it adds, and its sources share what they see.
 - [catch-up-tails](catch-up-tails.md): The start and end of a catch-up, and replays beside it.
+- [catch-up-latency](catch-up-latency.md): Where the slowest appends of a catch-up wait, and why latency is spent only on work that lags.
+- [fleet-catch-up-waits](fleet-catch-up-waits.md): What a catch-up waits for on busy servers.
 - [wal-bypass](wal-bypass.md): A returning node writes live records once.
 - [admission](admission.md): Three earlier designs of admission control.
 - [fair-queueing](fair-queueing.md): One window and a fair queue replace them.

@@ -60,6 +60,9 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 
 ## Recovery and copied disks
 
+- [Abandoning one disk stopped the sole replicas on the others](bug-abandoned-disk-stops-intact-replicas.md)
+- [A recovery lost intact batches with their dictionary](bug-lost-dictionary-hides-intact-batches.md)
+- [A recovery that lost a commit marker hid the transaction's intact records](bug-lost-marker-hides-committed-transaction.md)
 - [An abandoned node deleted the only copy of acknowledged records](bug-abandoned-node-deletes-quarantine.md)
 - [An adopted topic took an old retention from a later recovery](bug-adopted-topic-loses-setting.md)
 - [A restored copy led alone a group that had grown since](bug-copy-of-sole-voter-leads.md)
@@ -141,6 +144,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 
 ## Logins and rights
 
+- [A revocation under a leader of release 0.4.0 skipped unreachable nodes](bug-revocation-under-earlier-leader.md)
 - [Access outlasts its removal](bug-access-after-removal.md)
 - [An ACL without `topic_prefix` applies to everything](bug-acl-without-prefix.md)
 - [A trailing space or a title became a new password](bug-ambiguous-password-file.md)
@@ -183,6 +187,9 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 
 ## Status, alerts and maintenance
 
+- [The dashboard showed an empty backlog, a deleted topic and old errors](bug-dashboard-figures-in-an-outage.md)
+- [The dashboard suggested lost data after an ordinary restart](bug-dashboard-keeps-an-error-from-a-start.md)
+- [`node list` called every node down, and the failed test reported a data race](bug-node-list-calls-slow-nodes-down.md)
 - [The authority's expiry fired no alert](bug-authority-expiry-alert.md)
 - [Cancelling a decommissioning ended an earlier drain](bug-cancel-drops-drain.md)
 - [Two rolling restarts stopped two racks](bug-concurrent-rolling-restarts.md)
@@ -303,6 +310,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 
 ## Kafka clients and consumer groups
 
+- [A consumer that asked for its offset during a deletion skipped records after the undeletion](bug-consumer-gets-no-offset-during-deletion.md)
 - [A group's second assignor is refused after a change of coordinator](bug-assignor-after-failover.md)
 - [A commit with leader epoch 0 rewinds a Java consumer](bug-commit-with-epoch-zero.md)
 - [kafka-go spins on the tail of a compacted batch](bug-compacted-batch-spin.md)
@@ -386,6 +394,9 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 
 ## Compaction, retention and disks
 
+- [Erased values stayed in the WAL of a quiet node](bug-erased-values-stay-in-wal.md)
+- [Retention deleted records that only an unread header slot listed](bug-retention-deletes-partly-read-segment.md)
+- [One wrong read of a new WAL ended the start](bug-wrong-read-of-new-wal-ends-start.md)
 - [A segment stayed after its first write and its removal had failed](bug-unused-segment-after-failed-removal.md)
 - [Groups without a quorum rewrote their bases without end](bug-stalled-bases-rewritten-without-end.md)
 - [An abandoned range stopped retention for a period](bug-abandoned-range-stops-retention.md)
@@ -534,6 +545,9 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 
 ## Leadership, catch-up and overload
 
+- [Quiet groups changed their leader for a difference that hot groups caused](bug-balancer-moves-quiet-groups.md)
+- [The start of a deferred flush stalled the WAL](bug-deferral-start-stalls-wal.md)
+- [A replay's responses grew until they filled the link](bug-replay-queue-becomes-baseline.md)
 - [A firewall stopped backfill while its node counted as up](bug-blocked-inbound-lane.md)
 - [A broken link hides a leader until the upgrade from 0.2.0 is finalized](bug-broken-link-before-finalization.md)
 - [Catch-up exceeded its cap on a slow link](bug-catch-up-exceeds-cap.md)
