@@ -89,6 +89,19 @@ Six seeds miss 50 ms without a fault on both builds. Two more, 7015 and 7045, do
 | 7051 | 2.83/2,769 | 3.01/4,653 | 1,145 groups, 26% live load, two replays |
 | 7053 | 1.73/46 | 1.74/37 | 1,275 groups |
 
+### A rack of two on ext4
+
+Six nodes at 24,000 appends/s, alternately, every record verified. **The goal, a p99 no worse than 3c06bf10's, is missed** by 5 to 11 ms.
+
+| | 3c06bf10 | 90f43258 |
+|---|---|---|
+| In step, s | 10.7, 5.3, 5.6 | 4.9, 4.4, 4.8 |
+| Worst 5 s p99 from the restart on, ms | 29, 26, 28 | 40, 32, 33 |
+| CPU per append, µs | 198, 178, 180 | 220, 209, 206 |
+| The processors' wait for the host, s | 67, 2, 1 | 28, 4, 17 |
+
+In a traced run on a noisier host, the slowest appends of the catch-up waited 10 ms for the WAL's turn, 13 for its write and 25 for a follower. The longest WAL writes of the sources took 25 to 31 ms, beside up to nine backfill reads.
+
 ## What stands in the way
 
 These misses were not traced; the conditions are those of the seeds, and the measurements come from similar ones.
