@@ -102,6 +102,13 @@ Six nodes at 24,000 appends/s, alternately, every record verified. **The goal, a
 
 In a traced run on a noisier host, the slowest appends of the catch-up waited 10 ms for the WAL's turn, 13 for its write and 25 for a follower. The longest WAL writes of the sources took 25 to 31 ms, beside up to nine backfill reads.
 
+### Two more workloads on ext4
+
+030b5608 and 68409b15 ran alternately. A rack that returns to four hot groups was in step after 4.5, 4.5 and 4.6 s, against 10.8 (with heavy steal), 6.3 and 6.2. Every window of the new build held 50 ms.
+
+Six compacting nodes on disks of 32 MiB/s with repeated faults ran once each, **and the new build did worse.** One window had a p99 of 56 instead of 52 ms, and the node that crashed in its catch-up was in step 37 instead of 28 s after its last start.
+Both builds needed about 11 to 12 s after the last fault.
+
 ## What stands in the way
 
 These misses were not traced; the conditions are those of the seeds, and the measurements come from similar ones.

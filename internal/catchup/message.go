@@ -90,7 +90,7 @@ func decodeMessage(payload []byte) (message, error) {
 	} else if len(reader.Buffer) > 0 {
 		m.replicaID = reader.GetUint()
 		for tag, field := range (&wire.Reader{Buffer: reader.Buffer}).GetFields() { // a malformed field is only a lost hint
-			if tag == splitOffsetTag {
+			if tag == splitOffsetTag && m.replicaID != 0 { // as in encodeHeader
 				m.splitOffset = field.GetInt()
 			}
 		}

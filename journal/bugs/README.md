@@ -545,6 +545,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 
 ## Leadership, catch-up and overload
 
+- [A decoded backfill message could not be encoded again](bug-split-offset-without-replica.md)
 - [Quiet groups changed their leader for a difference that hot groups caused](bug-balancer-moves-quiet-groups.md)
 - [The start of a deferred flush stalled the WAL](bug-deferral-start-stalls-wal.md)
 - [A replay's responses grew until they filled the link](bug-replay-queue-becomes-baseline.md)

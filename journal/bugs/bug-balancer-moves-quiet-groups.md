@@ -9,6 +9,8 @@
 **Fix.** A node balances traffic only if the groups that fit any follower together carry over a tenth of its own.
 A first version required that of each peer. With 600 nodes no single peer shares that much, and the peak stayed at 1.68 times the mean.
 
+**Still open.** On real processes, 14, 7 and 14 groups changed twice in that scenario, against 55, 41 and 41 on 68409b15 in alternating runs. Why those move was not traced.
+
 **Cost.** A difference of up to a tenth stays. A useful move can still precede a failure, whose forced change is then the second of the minute.
 
 **Test.** `TestQuietGroupsStayIfTheyCannotEvenTheTrafficOfHotOnes`: 465 transfers without the fix, at most 4 with it.
