@@ -1,12 +1,12 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 )
 
 func TestReplicasMoveOverSlowLinks(t *testing.T) {
@@ -31,9 +31,5 @@ func TestLeaderBehindAVerySlowMetadataLinkAdoptsAPlacement(t *testing.T) {
 	command := controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", ReplicaCount: 1}}
 	s.awaitCall(func(done func(error)) { other.node.Execute(command, time.Minute, done) })
 	s.runFor(3 * time.Minute)
-	var err error
-	if memberCount := len(s.findLeader().getGroup().GetMembership().Members); memberCount != 1 {
-		err = fmt.Errorf("the group has %d members", memberCount)
-	}
-	expectedtest.RequireFailure(t, err, "has 3 members")
+	require.Len(t, s.findLeader().getGroup().GetMembership().Members, 1)
 }

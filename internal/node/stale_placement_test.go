@@ -38,7 +38,9 @@ type unconfirmedMetadata struct {
 
 func (m unconfirmedMetadata) GetCatalogVersion() replica.Version { return m.version }
 
-func (unconfirmedMetadata) ConfirmCatalog(done func(isConfirmed, isBehind bool)) { done(false, false) }
+func (unconfirmedMetadata) ConfirmCatalogInBackground(done func(isConfirmed, isBehind bool)) {
+	done(false, false)
+}
 
 func (s *scenario) setReplicaCount(replicaCount int) {
 	command := controller.Command{AlterTopic: &controller.AlterTopic{Name: "topic", ReplicaCount: replicaCount}}

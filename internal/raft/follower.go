@@ -87,6 +87,9 @@ func (g *Group) isFollowerCaughtUp() bool {
 	return lag.isWithin(g.host.Now(), maxInStepLag)
 }
 
+// IsComplete returns Status.IsComplete.
+func (g *Group) IsComplete() bool { return g.status.IsComplete }
+
 // IsInStep reports whether the replica has no gap and is durable to within a second of the commit index.
 func (g *Group) IsInStep() bool {
 	isDelayed := g.follower.leaderLink != nil && g.follower.leaderLink.IsDelayed || g.isHeartbeatOverdue()

@@ -62,6 +62,8 @@ func (r *Replica) GetTailBytes() int { return r.consensus.GetTailBytes() }
 
 func (r *Replica) GetSkippedBytes() int64 { return r.consensus.GetSkippedBytes() }
 
+func (r *Replica) IsComplete() bool { return r.consensus.IsComplete() }
+
 func (r *Replica) IsInStep() bool { return r.consensus.IsInStep() }
 
 func (r *Replica) IsInQuorum() bool { return r.consensus.IsInQuorum() }

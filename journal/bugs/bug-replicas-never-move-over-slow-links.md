@@ -6,6 +6,6 @@
 
 **Cause:** A leader adopts a placement only from a confirmed catalog. That takes two round trips, and [the check ended after 500 ms](bug-catalog-check-ends-early.md).
 
-**Fix:** The fix of that check. On real processes the decommission then ends in 20 s. A leader whose confirmation takes over 2 s still adopts no placement.
+**Fix:** The fix of that check. On real processes the decommission then ends in 20 s. A confirmation that takes over 2 s needed [a second fix](bug-slow-metadata-link-keeps-node-unready.md).
 
-**Test:** `TestReplicasMoveOverSlowLinks`. `TestLeaderBehindAVerySlowMetadataLinkAdoptsAPlacement` is an expected failure.
+**Test:** `TestReplicasMoveOverSlowLinks`.

@@ -11,12 +11,11 @@ Since idle links are probed too, that state no longer ended.
 **Fix.** Such a leader asks the metadata leader for the end of its log, by any route, and decides unless its catalog lacks a change. No answer
 counts as no leader. The guarantee for a successful change of settings never rested on this check, but on the copy in each group's log.
 
-**Other users of `IsCatalogFresh`**, read and not changed. Behind a slow link, as behind a broken one, quarantined data stays, a copied data directory
-stays marked as a copy, and a group without a leader refuses local reads. The others run on the metadata leader or fall back to asking peers.
+**Other users of `IsCatalogFresh`**, read and not changed. Behind a slow link, as behind a broken one,
+a group without a leader refuses local reads. The others run on the metadata leader or fall back to asking peers.
 
 **Cost.** At most one call per second from a node whose metadata replica is not in step.
 
 **Test.** `TestRetentionContinuesWithASlowLinkToTheMetadataLeader`. `TestSlowLinkToTheMetadataLeaderDeletesNothingByReplacedSettings` passes without the fix too.
 
-**Still open.** The node's metadata replica is not in step, so the node is not ready, and it keeps quarantined data.
-`TestNodeBehindASlowMetadataLinkBecomesReady` and `TestNodeBehindASlowMetadataLinkDeletesItsQuarantine` are expected failures.
+The same link also [kept the node unready](bug-slow-metadata-link-keeps-node-unready.md).

@@ -99,5 +99,5 @@ type Metadata interface {
 	GetCatalogVersion() replica.Version
 	IsCatalogCurrent() bool
 	IsCatalogFresh() bool
-	ConfirmCatalog(done func(isConfirmed, isBehind bool))
+	ConfirmCatalogInBackground(done func(isConfirmed, isBehind bool))
 }

@@ -62,7 +62,7 @@ func (s *Supervisor) confirmCatalog() {
 	}
 	confirmations.isRunning = true
 	confirmations.startedRound++
-	s.Metadata.ConfirmCatalog(func(isConfirmed, _ bool) {
+	s.Metadata.ConfirmCatalogInBackground(func(isConfirmed, _ bool) {
 		if confirmations.isRunning = false; isConfirmed {
 			confirmations.confirmedRound = confirmations.startedRound
 		}

@@ -207,6 +207,7 @@ func (s *Service) checkCatalogCurrent() {
 	}
 	s.publishCommandVersion()
 	s.tickComparisons()
+	s.tickReplicaCheck()
 	leader := s.Routes.GetGroupView(ids.MetadataGroup).Leader
 	hasCompared := s.Now()-s.GetStartTime() > MetadataDownTimeout && s.hasPeerCatalogs()
 	s.isMetadataDown.Store(hasCompared && (leader == ids.NoNode || leader == s.Config.ID))

@@ -23,6 +23,7 @@ type Service struct {
 	reader               catalogReader
 	waiters              []catalogWaiter
 	checks               topicChecks
+	replicaCheck         replicaCheck
 	queue                []queuedCommand
 	isExecuting          bool
 	isRegistering        bool

@@ -44,7 +44,7 @@ func (s *Service) completePauseCheck(isConfirmed, isBehind bool) {
 		return
 	}
 	if !isConfirmed && (isBehind || s.Indirect.GetClientGroupView(ids.MetadataGroup).Leader != ids.NoNode) {
-		s.ConfirmCatalog(s.completePauseCheck)
+		s.ConfirmCatalogInBackground(s.completePauseCheck)
 		return
 	}
 	s.updateMissedChanges()

@@ -16,7 +16,7 @@ func (s *Service) RecordRecovery(command *controller.RecordRecovery, timeout tim
 // ReplaceForgottenGroupCount runs replica.Replica.StartGroupCountCheck for g.
 func (s *Service) ReplaceForgottenGroupCount(g *group.Group) {
 	if finish := g.StartGroupCountCheck(); finish != nil {
-		s.ConfirmCatalog(func(isConfirmed, _ bool) {
+		s.ConfirmCatalogInBackground(func(isConfirmed, _ bool) {
 			// A growth after the confirmation completes only once the log has its settings.
 			finish(isConfirmed && !s.IsStopped() && !g.IsClosed && !s.lacksVersion(g.GetProposedSettings().Version))
 		})

@@ -137,7 +137,7 @@ type Access interface {
 type Metadata interface {
 	GetCatalog() *controller.Catalog
 	IsCatalogCurrent() bool
-	IsCatalogFresh() bool
+	IsCatalogCaughtUp() bool
 	RecordRecovery(command *controller.RecordRecovery, timeout time.Duration, done func(error))
 }
 

@@ -27,7 +27,7 @@ const (
 func (s *Service) TickQuarantine() {
 	s.tickDisplaced()
 	if s.isQuarantineEmpty || s.isQuarantineListed || len(s.Stores.ListPendingDeletions()) > 0 ||
-		!s.IsDue(QuarantineInterval, 0) || !s.Metadata.IsCatalogFresh() {
+		!s.IsDue(QuarantineInterval, 0) || !s.Metadata.IsCatalogCaughtUp() {
 		return
 	}
 	s.isQuarantineListed = true

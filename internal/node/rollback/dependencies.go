@@ -99,4 +99,5 @@ type Metadata interface {
 	GetCatalog() *controller.Catalog
 	GetCatalogVersion() replica.Version
 	IsCatalogFresh() bool
+	IsCatalogCaughtUp() bool
 }

@@ -158,7 +158,7 @@ func (d *Detector) tickMarker() {
 		return
 	}
 	// Only the whole catalog shows which replicas the original may have created since the copy.
-	if m.isCopy && d.Metadata.IsCatalogFresh() &&
+	if m.isCopy && d.Metadata.IsCatalogCaughtUp() &&
 		len(d.Groups.FindGroup(ids.MetadataGroup).GetUncommittedEntries()) == 0 &&
 		!slices.ContainsFunc(d.Groups.ListGroups(), d.IsUnconfirmedCopy) {
 		d.Logger.Info("all voters have confirmed the copied data directory")

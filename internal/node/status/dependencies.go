@@ -159,6 +159,7 @@ type Metadata interface {
 	GetCatalog() *controller.Catalog
 	IsCatalogCurrent() bool
 	AreUsersCurrent() bool
+	IsReplicaCaughtUp() bool
 }
 
 // Replicas is implemented by replicas.Driver.

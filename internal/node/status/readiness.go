@@ -140,13 +140,18 @@ func lacksSpareVoter(membership *raft.Membership, placement *controller.Group) b
 }
 
 func (r *Reporter) isVerifiedInStep(g *group.Group) bool {
-	return r.Rollback.IsVerified(g) && !r.Rollback.IsUnconfirmedCopy(g) && g.IsInStep()
+	return r.Rollback.IsVerified(g) && !r.Rollback.IsUnconfirmedCopy(g) && r.isCaughtUp(g)
+}
+
+// isCaughtUp accepts a slow link to the leader only for the metadata group, for whose commits no append waits.
+func (r *Reporter) isCaughtUp(g *group.Group) bool {
+	return g.IsInStep() || g.ID == ids.MetadataGroup && r.Metadata.IsReplicaCaughtUp()
 }
 
 // isMetadataLearnerBehind needs a leader: an outage of the metadata group must not make every node unready.
 func (r *Reporter) isMetadataLearnerBehind() bool {
 	g := r.Groups.FindGroup(ids.MetadataGroup)
-	return g != nil && g.Placement != nil && !slices.Contains(g.Placement.Voters, r.Config.ID) && g.GetLeader() != ids.NoNode && !g.IsInStep()
+	return g != nil && g.Placement != nil && !slices.Contains(g.Placement.Voters, r.Config.ID) && g.GetLeader() != ids.NoNode && !r.isCaughtUp(g)
 }
 
 // addReadiness requires the replicas that are placed on this node, and those that vote until they have moved.
