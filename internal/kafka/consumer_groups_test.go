@@ -24,10 +24,12 @@ type consumer struct {
 	generation             int32
 	sessionTimeoutMillis   int32
 	rebalanceTimeoutMillis int32
+	connectionTime         time.Duration // identifies its connection in direct calls of the coordinator
 }
 
 func (h *harness) newConsumer() *consumer {
 	c := &consumer{client: h.connect(), generation: -1, sessionTimeoutMillis: 600_000, rebalanceTimeoutMillis: 600_000}
+	c.connectionTime = h.server.config.Loop.Now()
 	found := exchange[*kmsg.FindCoordinatorResponse](c.client, &kmsg.FindCoordinatorRequest{Version: 4, CoordinatorKeys: []string{testGroup}})
 	requireCode(h.t, nil, found.Coordinators[0].ErrorCode)
 	return c

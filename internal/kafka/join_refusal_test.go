@@ -1,13 +1,14 @@
 package kafka
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"pacelog/internal/expectedtest"
+	"pacelog/internal/kafka/coordinator"
 )
 
 func TestStaticJoinOfAClosedConnectionDoesNotFenceItsRetry(t *testing.T) {
@@ -61,35 +62,47 @@ func (h *harness) startSizedJoin(c *consumer, metadataBytes int) func() *kmsg.Jo
 	return h.startJoin(c, request)
 }
 
-// startLivenessCheck fills a consumer group, has it refuse one join retriably, and sends a heartbeat of each member.
-func startLivenessCheck(t *testing.T) (joinNewConsumer func() int16) {
-	h := startHarness(t)
-	leader, follower := h.newConsumer(), h.newConsumer()
+// startLivenessCheck fills a consumer group, has it refuse the join of refused retriably, and sends a heartbeat of each member.
+func startLivenessCheck(t *testing.T) (h *harness, refused *consumer, sendHeartbeats func()) {
+	h = startHarness(t)
+	leader, follower, refused := h.newConsumer(), h.newConsumer(), h.newConsumer()
 	requireCode(t, nil, h.startSizedJoin(leader, 6<<20)().ErrorCode)
 	awaitFollower := h.startSizedJoin(follower, 6<<20)
 	requireCode(t, nil, h.startSizedJoin(leader, 6<<20)().ErrorCode)
 	requireCode(t, nil, awaitFollower().ErrorCode)
-	joinNewConsumer = func() int16 { return h.startSizedJoin(h.newConsumer(), 5<<20)().ErrorCode }
-	requireCode(t, kerr.CoordinatorLoadInProgress, joinNewConsumer())
-	requireCode(t, nil, leader.sendHeartbeat())
-	requireCode(t, nil, follower.sendHeartbeat())
-	return joinNewConsumer
+	requireCode(t, kerr.CoordinatorLoadInProgress, h.startSizedJoin(refused, 5<<20)().ErrorCode)
+	sendHeartbeats = func() {
+		requireCode(t, nil, leader.sendHeartbeat())
+		requireCode(t, nil, follower.sendHeartbeat())
+	}
+	sendHeartbeats()
+	return h, refused, sendHeartbeats
 }
 
 func TestCrashAfterAJustifiedRefusalEndsNoJoiningConsumer(t *testing.T) {
-	joinNewConsumer := startLivenessCheck(t)
-	requireCode(t, kerr.GroupMaxSizeReached, joinNewConsumer())
-	requireCode(t, kerr.CoordinatorLoadInProgress, joinNewConsumer())
+	h, refused, _ := startLivenessCheck(t)
+	requireCode(t, kerr.GroupMaxSizeReached, h.startSizedJoin(refused, 5<<20)().ErrorCode)
+	for _, joining := range []*consumer{h.newConsumer(), refused} {
+		requireCode(t, kerr.CoordinatorLoadInProgress, h.startSizedJoin(joining, 5<<20)().ErrorCode)
+	}
 }
 
 func TestCrashDuringAnUnfinishedLivenessCheckEndsNoJoiningConsumer(t *testing.T) {
-	joinNewConsumer := startLivenessCheck(t)
-	expectedtest.RequireFailure(t, func() error {
-		if err := kerr.ErrorForCode(joinNewConsumer()); !kerr.IsRetriable(err) {
-			return err
-		}
-		return nil
-	}(), "GROUP_MAX_SIZE_REACHED")
+	h, _, _ := startLivenessCheck(t)
+	joining := h.newConsumer()
+	for range 2 {
+		requireCode(t, kerr.CoordinatorLoadInProgress, h.startSizedJoin(joining, 5<<20)().ErrorCode)
+	}
+}
+
+func TestOneRoundOfHeartbeatsRefusesAllWaitingConsumers(t *testing.T) {
+	h, first, sendHeartbeats := startLivenessCheck(t)
+	second := h.newConsumer()
+	requireCode(t, kerr.CoordinatorLoadInProgress, h.startSizedJoin(second, 5<<20)().ErrorCode)
+	sendHeartbeats()
+	for _, joining := range []*consumer{first, second} {
+		requireCode(t, kerr.GroupMaxSizeReached, h.startSizedJoin(joining, 5<<20)().ErrorCode)
+	}
 }
 
 func TestGrowingMemberOfAFullGroupRetriesUntilACrashedMemberIsRemoved(t *testing.T) {
@@ -115,4 +128,28 @@ func TestRebalanceDoesNotWaitForTheExpiryOfAMemberThatCannotFit(t *testing.T) {
 	awaitAdded := h.startSizedJoin(added, 6<<20)
 	requireCode(t, kerr.UnknownMemberID, h.startSizedJoin(growing, 5<<20)().ErrorCode)
 	requireCode(t, nil, awaitAdded().ErrorCode)
+}
+
+func TestFullGroupOfTheConsumerProtocolRefusesRetriablyUntilEachMemberHasSentAHeartbeat(t *testing.T) {
+	h := startHarness(t)
+	topics := make([]string, 24_000) // about 6 MiB
+	for index := range topics {
+		topics[index] = fmt.Sprintf("%0240d", index)
+	}
+	sendHeartbeat := func(c *protocolConsumer) int16 {
+		request := c.newHeartbeat()
+		request.SubscribedTopicNames = topics
+		response := h.server.coordinator.HandleConsumerHeartbeat(t.Context(), request, coordinator.Client{ConnectionTime: c.connectionTime}, nil)
+		c.generation = response.MemberEpoch
+		return response.ErrorCode
+	}
+	members, joining := []*protocolConsumer{h.newProtocolConsumer("first"), h.newProtocolConsumer("second")}, h.newProtocolConsumer("joining")
+	for _, member := range members {
+		requireCode(t, nil, sendHeartbeat(member))
+	}
+	for _, member := range members {
+		requireCode(t, kerr.CoordinatorLoadInProgress, sendHeartbeat(joining))
+		requireCode(t, nil, sendHeartbeat(member))
+	}
+	requireCode(t, kerr.GroupMaxSizeReached, sendHeartbeat(joining))
 }

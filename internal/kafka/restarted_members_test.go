@@ -23,7 +23,7 @@ func (h *harness) newStaticConsumer(index int) *consumer {
 func (h *harness) startJoin(c *consumer, request *kmsg.JoinGroupRequest) (awaitResponse func() *kmsg.JoinGroupResponse) {
 	processed, responses := make(chan struct{}, 2), make(chan *kmsg.JoinGroupResponse, 1)
 	go func() {
-		responses <- h.server.coordinator.JoinGroup(h.t.Context(), request, coordinator.Client{}, func() bool { return false }, func() { processed <- struct{}{} })
+		responses <- h.server.coordinator.JoinGroup(h.t.Context(), request, coordinator.Client{ConnectionTime: c.connectionTime}, func() bool { return false }, func() { processed <- struct{}{} })
 		processed <- struct{}{}
 	}()
 	<-processed
@@ -152,7 +152,11 @@ func TestFullGroupRefusesRetriablyUntilItsMembersHaveRejoined(t *testing.T) {
 	awaitSecond := startLargeJoin(second)
 	requireCode(t, nil, startLargeJoin(first)().ErrorCode)
 	requireCode(t, nil, awaitSecond().ErrorCode)
-	requireCode(t, kerr.GroupMaxSizeReached, startLargeJoin(h.newConsumer())().ErrorCode)
+	third := h.newConsumer()
+	requireCode(t, kerr.CoordinatorLoadInProgress, startLargeJoin(third)().ErrorCode)
+	requireCode(t, nil, first.sendHeartbeat())
+	requireCode(t, nil, second.sendHeartbeat())
+	requireCode(t, kerr.GroupMaxSizeReached, startLargeJoin(third)().ErrorCode)
 }
 
 func TestRebalancesDoNotAccumulateStateWrites(t *testing.T) {

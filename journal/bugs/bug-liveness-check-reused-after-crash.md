@@ -1,4 +1,4 @@
-# A full consumer group reused its check for crashed members (partly open)
+# A full consumer group reused its check for crashed members
 
 **Found by** the author of [the check](bug-crashed-members-fill-consumer-group.md), as its limit.
 
@@ -6,12 +6,13 @@
 
 **Cause.** One heartbeat of each member justified every refusal for a minute.
 
-**Fix.** A refusal ends the check, so the next consumer starts another. In the rerun it retried until the sessions had expired, and joined.
+**First fix.** A refusal ended the check. If the consumer that had started it was admitted or stopped retrying, it still stayed valid for its minute, and could end one consumer after a crash.
 
-**Cost.** Only one consumer above the limit is refused per heartbeat interval. The others retry meanwhile.
+**Fix.** Each connection has its own check, because a first join has no member ID. The consumer protocol had no check at all, and now uses the same one.
 
-**Open.** If the consumer that started a check is admitted or stops retrying, the check stays valid for the rest of its minute, and can end one consumer after a crash.
-A first join has no member ID, so it does not show whether it is the retry. Binding the check to a connection was not built: a client that reconnects for each
-attempt would never learn of the limit.
+**Rejected.** Holding the join until every member has answered would block a client for a heartbeat interval, and a growing member could expire meanwhile.
 
-**Tests.** `TestCrashAfterAJustifiedRefusalEndsNoJoiningConsumer`. `TestCrashDuringAnUnfinishedLivenessCheckEndsNoJoiningConsumer` is an expected failure.
+**Cost.** A client that opens a new connection for each attempt never gets the final code. It retries until there is room.
+
+**Tests.** `TestCrashAfterAJustifiedRefusalEndsNoJoiningConsumer`, `TestCrashDuringAnUnfinishedLivenessCheckEndsNoJoiningConsumer`,
+`TestFullGroupOfTheConsumerProtocolRefusesRetriablyUntilEachMemberHasSentAHeartbeat`. Two earlier tests expected the final code for a consumer whose first join followed another's check; they now expect it for its retry.

@@ -101,7 +101,7 @@ func (c *consumerMembership) handleClassicJoin(request *kmsg.JoinGroupRequest, c
 	if request.Version >= 1 {
 		settings.RebalanceTimeoutMillis = min(request.RebalanceTimeoutMillis, int32(maxRebalanceTimeout.Milliseconds()))
 	}
-	if code := c.updateMember(m, memberID, settings); code != 0 {
+	if code := c.updateMember(m, memberID, settings, client); code != 0 {
 		return RefuseJoin(code, request.MemberID)
 	}
 	g.deleteInvitation(memberID)

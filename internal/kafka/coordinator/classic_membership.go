@@ -26,8 +26,7 @@ type classicMembership struct {
 	// phaseDeadline ends the wait for the members' JoinGroup or SyncGroup; joinDelay extends the former.
 	phaseDeadline, joinDelay time.Time
 	isStoringAssignment      bool
-	livenessCheckStart       time.Time // see checkForCrashedMembers
-	checkedOutage            *outage   // see mayBeAffectedBy
+	checkedOutage            *outage // see mayBeAffectedBy
 
 	// storedState is the committed record of its state if that has static members, and otherwise nil.
 	storedState *kmsg.GroupMetadataValue

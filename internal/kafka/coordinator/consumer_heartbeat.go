@@ -246,7 +246,7 @@ func (c *consumerMembership) applySettings(
 	} else if isJoin || settings.Regex != m.Regex || resolvedCatalog.Value() != catalog && n.GetCatalogStatus().IsCurrent {
 		settings.RegexTopics, resolvedCatalog = c.regexMatches.listTopics(catalog, settings.Regex, mayDescribe), weak.Make(catalog)
 	}
-	code := c.updateMember(m, memberID, settings)
+	code := c.updateMember(m, memberID, settings, client)
 	if code == 0 {
 		m.resolvedCatalog = resolvedCatalog
 	}

@@ -155,7 +155,7 @@ func (c *consumerMembership) setOwner(partitions assignment, owner *consumerMemb
 }
 
 // updateMember adds m if it is new, and gives it memberID and settings. It changes nothing if it returns an error code.
-func (c *consumerMembership) updateMember(m *consumerMember, memberID string, settings memberSettings) int16 {
+func (c *consumerMembership) updateMember(m *consumerMember, memberID string, settings memberSettings, client Client) int16 {
 	isNew := c.members[m.id] != m
 	if !isNew && m.id == memberID && m.isEqual(&settings) {
 		return 0
@@ -166,10 +166,13 @@ func (c *consumerMembership) updateMember(m *consumerMember, memberID string, se
 			addedBytes += len(topic.Groups) * partitionOverheadBytes
 		}
 	}
-	if isNew && len(c.members) >= maxMemberCount {
-		return kerr.GroupMaxSizeReached.Code
-	} else if code := c.group.checkMemberRoom(addedBytes); code != 0 {
+	switch code := c.group.checkMemberRoom(addedBytes); {
+	case code == kerr.GroupMaxSizeReached.Code || isNew && len(c.members) >= maxMemberCount:
+		return c.getFullGroupCode(m, client)
+	case code != 0:
 		return code
+	case isNew:
+		c.group.livenessChecks = nil
 	}
 	if isNew || m.Assignor != settings.Assignor || m.getRack() != settings.getRack() || !slices.Equal(m.listTopics(), settings.listTopics()) {
 		c.advanceEpoch()

@@ -47,6 +47,8 @@ type group struct {
 	state        groupState
 	stateTime    time.Time
 	protocolType string
+	// livenessChecks holds start times by Client.ConnectionTime; see checkForCrashedMembers. A new member clears it.
+	livenessChecks map[time.Duration]time.Time
 	classicMembership
 	// consumers is set while the group uses the consumer protocol. It then has no classic members, and its state is
 	// stateEmpty, stateStable or stateDead.

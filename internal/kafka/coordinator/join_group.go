@@ -89,7 +89,7 @@ func validateJoin(request *kmsg.JoinGroupRequest) int16 {
 
 // join returns the response, or nil if it is sent to responses.
 func (g *group) join(request *kmsg.JoinGroupRequest, client Client, responses chan *kmsg.JoinGroupResponse) *kmsg.JoinGroupResponse {
-	m, code := g.admitMember(request)
+	m, code := g.admitMember(request, client)
 	if code != 0 {
 		return RefuseJoin(code, request.MemberID)
 	}
@@ -137,7 +137,7 @@ func (g *group) join(request *kmsg.JoinGroupRequest, client Client, responses ch
 }
 
 // admitMember returns the member that a request continues, which is nil for a new one, or an error code.
-func (g *group) admitMember(request *kmsg.JoinGroupRequest) (*member, int16) {
+func (g *group) admitMember(request *kmsg.JoinGroupRequest, client Client) (*member, int16) {
 	if g.state == stateDead {
 		return nil, kerr.CoordinatorNotAvailable.Code
 	}
@@ -163,7 +163,10 @@ func (g *group) admitMember(request *kmsg.JoinGroupRequest) (*member, int16) {
 	if m == nil && len(g.members) >= maxMemberCount {
 		code = kerr.GroupMaxSizeReached.Code
 	}
-	if code == kerr.GroupMaxSizeReached.Code && g.checkForCrashedMembers(time.Now()) {
+	if m == nil && code == 0 {
+		g.livenessChecks = nil
+	}
+	if code == kerr.GroupMaxSizeReached.Code && g.checkForCrashedMembers(client, g.hasSilentMember) {
 		code = kerr.CoordinatorLoadInProgress.Code // retriable: their removal frees room
 		if m != nil && m.id == request.MemberID && g.state == statePreparing {
 			if m.wasRejoinRefused = true; g.haveAllMembersSentJoins() { // no crashed member is left, so m would only expire
@@ -185,26 +188,14 @@ func (g *group) haveAllMembersSentJoins() bool {
 	return true
 }
 
-// livenessCheckPeriod is how long a check for crashed members waits for the retry of the join that started it.
-const livenessCheckPeriod = time.Minute
-
-// checkForCrashedMembers reports whether a rebalance waits for joins, or a member has sent no request since
-// livenessCheckStart. It starts a check unless one began within livenessCheckPeriod. A completed check justifies only
-// one refusal, because members may crash before the next.
-func (g *group) checkForCrashedMembers(now time.Time) bool {
-	if now.Sub(g.livenessCheckStart) > livenessCheckPeriod {
-		g.livenessCheckStart = now
-	}
-	if g.state == statePreparing {
-		return true
-	}
+// hasSilentMember reports whether a rebalance waits for joins, or a member has sent no request since startTime.
+func (g *group) hasSilentMember(startTime time.Time) bool {
 	for _, m := range g.members {
-		if m.lastRequestTime.Before(g.livenessCheckStart) {
+		if m.lastRequestTime.Before(startTime) {
 			return true
 		}
 	}
-	g.livenessCheckStart = time.Time{}
-	return false
+	return g.state == statePreparing
 }
 
 // checkProtocols returns 0 if the members other than joining, which may be nil, share a protocol of the request, or
