@@ -65,6 +65,7 @@ func (n *Node) recoverState() error {
 	if err := n.directory.UpgradeFormat(); err != nil {
 		return errors.Join(err, n.wal.CloseLog())
 	}
+	n.directory.ReserveSpareSpace()
 	n.directory.PublishIdentity()
 	n.disk.MeasureDisks()
 	n.process.ClearCachedTime()

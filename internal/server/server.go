@@ -21,6 +21,7 @@ import (
 	"pacelog/internal/loop"
 	"pacelog/internal/memory"
 	"pacelog/internal/node"
+	"pacelog/internal/node/datadir"
 	"pacelog/internal/quota"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
@@ -85,7 +86,10 @@ func Run(ctx context.Context, config Config, dependencies Dependencies) error {
 	configureRuntime(config.MemoryLimitBytes)
 	for {
 		err := s.runNode(ctx)
-		if !errors.Is(err, node.ErrRestart) {
+		if errors.Is(err, datadir.ErrNoSpaceForWAL) {
+			dependencies.Logger.Error("waiting for free space in the data directory", "cause", err)
+			s.waitForSpace(ctx)
+		} else if !errors.Is(err, node.ErrRestart) {
 			return err
 		}
 		if ctx.Err() != nil {

@@ -1,14 +1,23 @@
-# A node with a damaged WAL and a full disk exits at startup (open)
+# A node with a damaged WAL and a full disk exited at startup
 
 **Found by** a model that had not written the code, testing combined faults under load.
 
-**Symptom.** The node exits with `initialize data directory ...: no space left on device`. On real processes it did so with 0, 18 and 60 MiB
+**Symptom.** The node exited with `initialize data directory ...: no space left on device`. On real processes it did so with 0, 18 and 60 MiB
 free. With 110 MiB it started, and the cluster became healthy.
 
-**Cause.** A damaged WAL is quarantined, and the new incarnation preallocates another of up to 80 MiB. A node's own reserve, 5% of the disk,
-covers that unless the disk is smaller than 1.6 GiB or something else has filled it.
+**Cause.** A damaged WAL is quarantined, and the new incarnation preallocated another of 80 MiB. The quarantine would free that much, but only
+a running node can learn from its groups that they do not need it.
 
-**Attempts.** None was implemented. The node could only free quarantined data, which a recovery may need, and it cannot ask its groups before it
-has started. A smaller WAL would not fit a completely full disk, and would give up the space that keeps the WAL writable on one.
+**Fix.** The new WAL takes half of the free space, and at least two files; the limits for a full disk scale with its file count. The space for those two is
+held by the file `spare-space`, which a start creates if eight times its size is free (`node/datadir/spare_space.go`). Without that file, the process
+closes its listeners and repeats the start whenever space is freed (`server/space_wait.go`). An empty directory still refuses to start on a full disk.
 
-**Test.** Expected failure `TestNodeWithADamagedWALStartsOnAFullDisk`. It also checks that the node recovers once it has space.
+| Rejected option | Why |
+|---|---|
+| Taking the oldest files of the damaged WAL | They are released, but a recovery reads them when a base or a secondary is lost |
+| Smaller files | The size is fixed for the incarnation, so one full disk would leave a busy node with thousands of files |
+| Only waiting | A small disk that the node has filled itself never gains space |
+
+**Cost.** 20 MiB per node. A used spare file returns only at the next start.
+
+**Tests.** `TestNodeWithADamagedWALStartsOnAFullDisk`, `TestStartWithoutTheSpareFileCanBeRepeatedOnceThereIsSpace`.

@@ -133,7 +133,7 @@ func (s *server) findUnfinishedWork() (problem string) {
 		return "has not registered its incarnation"
 	}
 	// A directory per replica, and a WAL, in the directory of the current incarnation.
-	expectedPrefixes := []string{"/identity", "/director"}
+	expectedPrefixes := []string{"/identity", "/director", "/spare-space"}
 	for _, name := range []string{"device", "identity", "marker-", "position-", "scrub", "wal/", "witness-"} {
 		expectedPrefixes = append(expectedPrefixes, fmt.Sprintf("/data-%016x/%s", s.getIncarnation(), name))
 	}

@@ -108,9 +108,31 @@ func (d *Directory) RecoverDataDirectory(createMarker func(directory string) err
 			}
 		}
 	}
-	if d.identity.ResetCause != "" {
+	isReplacement := d.identity.ResetCause != ""
+	err := d.startIncarnation(createMarker, isReplacement)
+	if isReplacement && vfs.IsOutOfSpace(err) {
+		return fmt.Errorf("%w: %w", ErrNoSpaceForWAL, err)
+	} else if err != nil {
+		return err
+	}
+	if err := replayWAL(); !errors.Is(err, vfs.ErrDamaged) {
+		return err
+	}
+	return replayWAL() // damage needs two reads, also in the WAL that was just created
+}
+
+// startIncarnation creates the first incarnation, or with isReplacement quarantines the current one.
+func (d *Directory) startIncarnation(createMarker func(directory string) error, isReplacement bool) (err error) {
+	geometry := d.Limits.WALGeometry
+	if isReplacement {
 		d.Logger.Warn("quarantining this node's data; its replicas will be rebuilt from their groups",
 			"cause", d.identity.ResetCause)
+		if err = d.removeUnfinishedIncarnations(); err == nil {
+			geometry, err = d.makeRoomForWAL()
+		}
+		if err != nil {
+			return fmt.Errorf("make room in data directory %s: %w", d.Config.DataDirectory, err)
+		}
 	}
 	if err := d.undoInterruptedJoin(); err != nil {
 		return fmt.Errorf("repair the identity in data directory %s: %w", d.Config.DataDirectory, err)
@@ -120,13 +142,10 @@ func (d *Directory) RecoverDataDirectory(createMarker func(directory string) err
 	}
 	d.identity.Incarnation, d.identity.ResetCause, d.identity.PreparedRecoveries = ids.Incarnation(d.Random.Uint64()|1), "", nil
 	d.identity.Format, d.identity.HasSeveralDirectories = max(d.identity.Format, d.getMinFormat()), d.Disks.Span != nil
-	if err := d.createIncarnation(createMarker); err != nil {
+	if err := d.createIncarnation(createMarker, geometry); err != nil {
 		return fmt.Errorf("initialize data directory %s: %w", d.Config.DataDirectory, err)
 	}
-	if err := replayWAL(); !errors.Is(err, vfs.ErrDamaged) {
-		return err
-	}
-	return replayWAL() // damage needs two reads, also in the WAL that was just created
+	return nil
 }
 
 // undoInterruptedJoin precedes a quarantine. After a crash inside writeIdentity, the incarnation's copy may name a
@@ -214,7 +233,7 @@ func (d *Directory) removeTree(directory string) (err error) {
 	return err
 }
 
-func (d *Directory) createIncarnation(createMarker func(directory string) error) error {
+func (d *Directory) createIncarnation(createMarker func(directory string) error, geometry wal.Geometry) error {
 	if err := d.removeUnfinishedIncarnations(); err != nil {
 		return err
 	}
@@ -224,7 +243,7 @@ func (d *Directory) createIncarnation(createMarker func(directory string) error)
 			return err
 		}
 	}
-	if err := wal.Create(d.FS, path.Join(directory, WALDirectoryName), d.Limits.WALGeometry); err != nil {
+	if err := wal.Create(d.FS, path.Join(directory, WALDirectoryName), geometry); err != nil {
 		// Otherwise each attempt on a nearly full disk would keep the space that the next one needs.
 		_ = d.removeTree(directory)
 		return err

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"pacelog/internal/node/process"
+	"pacelog/internal/storage/wal"
 )
 
 // walTargetSeconds of writes are kept, so a disk that sustains the rate replays them in under half that.
@@ -37,9 +38,16 @@ func (w *Writer) GetTargetBytes() int64 {
 	}
 	target = max(target, w.getSecondBytes(), w.getFadingTargetBytes())
 	if w.isDiskFull {
-		return min(target, fullDiskFileCount*w.Limits.WALGeometry.FileBytes) + 2*w.baseBytes
+		return min(target, fullDiskFileCount*w.getFullDiskFileBytes()) + 2*w.baseBytes
 	}
 	return max(target, rebaseTargetFactor*w.rebaseBytes) + 4*(w.baseBytes+w.stalledBytes)
+}
+
+// getFullDiskFileBytes is the size of a file, scaled down for a log that was created on a full disk with fewer files. One
+// file does not count, because it is partly released.
+func (w *Writer) getFullDiskFileBytes() int64 {
+	const usualCount = wal.DefaultFileCount - 1
+	return w.Limits.WALGeometry.FileBytes * int64(usualCount-w.missingFileCount) / usualCount
 }
 
 // getDeferredTargetBytes takes most of the memory for unsynced batches. All that a deferred flush costs is a base and a few
@@ -112,7 +120,7 @@ func (w *Writer) UpdateLimits(oldestPin Pin, unsyncedBytes int64, isDiskFull boo
 	w.allowedBytes = max(w.GetTargetBytes(), min(w.allowedBytes, w.GetLiveBytes()))
 	w.peakSecondBytes = max(w.getSecondBytes(), min(w.peakSecondBytes, w.GetLiveBytes()))
 	// On a full disk the WAL cannot grow, and needs room left for the records that release its files.
-	isOutOfFiles := isDiskFull && w.freeBytes-int64(w.GetQueuedBytes()) < 2*w.Limits.WALGeometry.FileBytes
+	isOutOfFiles := isDiskFull && w.freeBytes-int64(w.GetQueuedBytes()) < 2*w.getFullDiskFileBytes()
 	w.isFull = w.GetPressure() >= 1 || isOutOfFiles
 }
 

@@ -64,6 +64,8 @@ type Writer struct {
 	unsyncedBytes   int64 // of the batches in memory, as of the last tick
 	isFull          bool  // as of the last tick
 	isDiskFull      bool  // as of the last tick
+	// missingFileCount is by how many files the log is below wal.DefaultFileCount.
+	missingFileCount int
 }
 
 // Init must precede any other call.

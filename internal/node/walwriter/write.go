@@ -112,7 +112,7 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 				layout.address = log.GetLastAddress()
 			}
 			w.retention.addWrite(layout, shouldRetain, releaseBefore)
-			w.retention.observeLog(log)
+			w.observeLog(log)
 			if erasing.isDue {
 				w.finishErasureStep(erasing)
 			}
@@ -157,6 +157,12 @@ func (w *Writer) StartWriter(log *wal.Log, decoder *Decoder, nodePin Pin) {
 	w.syncedSequence, w.openSequence = log.GetLastSequence(), log.GetLastSequence()+1
 	w.position, w.nodePin = decoder.position, nodePin
 	w.retention.locator.firstSequence = w.openSequence
+	w.observeLog(log)
+}
+
+// observeLog takes the state of a log that is not being written.
+func (w *Writer) observeLog(log *wal.Log) {
+	w.missingFileCount = max(wal.DefaultFileCount-log.GetFileCount(), 0)
 	w.retention.observeLog(log)
 }
 

@@ -25,10 +25,10 @@ type Geometry struct {
 	FileCount int
 }
 
-const (
-	defaultFileBytes = 8 << 20
-	defaultFileCount = 10
-)
+const defaultFileBytes = 8 << 20
+
+// DefaultFileCount is the default of Geometry.FileCount.
+const DefaultFileCount = 10
 
 // Log is a sequence of opaque payloads, numbered from 1. Its methods block, start no goroutine, and
 // are called one at a time.
@@ -48,7 +48,7 @@ type Log struct {
 
 // Create makes an empty log in directory, durably, replacing any log there. It may be repeated after a crash.
 func Create(fs vfs.FS, directory string, geometry Geometry) error {
-	fileBytes, fileCount := cmp.Or(geometry.FileBytes, defaultFileBytes), cmp.Or(geometry.FileCount, defaultFileCount)
+	fileBytes, fileCount := cmp.Or(geometry.FileBytes, defaultFileBytes), cmp.Or(geometry.FileCount, DefaultFileCount)
 	if !isValidFileSize(fileBytes) || fileCount < 0 {
 		return fmt.Errorf("invalid WAL geometry: %d files of %d bytes", fileCount, fileBytes)
 	}
@@ -77,6 +77,9 @@ func (l *Log) GetLastSequence() uint64 { return l.last.sequence }
 // GetFreeBytes returns how much the log can write before it must add a file. A payload takes 3.3%
 // more than its length, rounded up to vfs.Alignment.
 func (l *Log) GetFreeBytes() int64 { return l.ring.getWritableEnd(l.last.releasePosition) - l.end }
+
+// GetFileCount returns the number of files in rotation.
+func (l *Log) GetFileCount() int { return len(l.ring.order) }
 
 // Append durably writes payload as LastSequence()+1, with one write for each file that it touches.
 // Once that write is durable, payloads below releaseBefore are no longer needed and their files are

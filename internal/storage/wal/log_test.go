@@ -255,7 +255,7 @@ func BenchmarkAppend(b *testing.B) {
 	for _, isRecycled := range []bool{false, true} {
 		b.Run(fmt.Sprintf("recycled=%t", isRecycled), func(b *testing.B) {
 			log := createLog(b, vfs.NewOS(), b.TempDir(), Geometry{})
-			for isRecycled && log.end < defaultFileBytes*defaultFileCount {
+			for isRecycled && log.end < defaultFileBytes*DefaultFileCount {
 				appendPayload(b, log, make([]byte, 4<<20), log.GetLastSequence())
 			}
 			payload := make([]byte, 15000)
