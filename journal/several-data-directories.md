@@ -43,6 +43,7 @@ An older disk is noticed by a counter that is renamed on the secondary, and then
 The first version did not sync the primary's rename, like the [marker](copies.md). A power loss could then take the witness back arbitrarily far, so it is synced now: one more sync per secondary and second on the WAL's disk.
 
 An exact check would not save the records of a sole replica, which only the rolled-back disk had. It would replace a gap in some partitions, which reads and the status report, by a quarantine of all.
+That was wrong, and the check [has since been built](bugs/bug-secondary-loses-its-last-second.md).
 
 Earlier releases must refuse such a node. The identity's `format` is the cluster version, which is 2 on a node without a cluster, so the file's own version is raised instead.
 

@@ -15,7 +15,4 @@ On one real node with six compacted partitions, three had segments on the abando
 **Tests.** `TestAbandonedSecondaryStopsNoSoleReplicaThatHasLostNothing` on a real process, `TestAbandonedSecondaryBecomesAGap`, `TestOnlyAnAbandonedPrimaryStartsANewIncarnationAtEveryPowerLoss`.
 The simulator no longer excuses a quarantine after the loss of a secondary.
 
-## A secondary that loses its last second stays open
-
-An exact check would notice the rollback, and quarantine the node. With one replica, that stops all its partitions instead of leaving gaps in some, and saves no record: in both cases only the WAL's files still have them, and `group recover` reads those.
-Keeping the WAL's batches until the next probe would cover only that one second of a disk which has lost synced writes, and no compaction output. Neither was built. `TestSecondaryThatReturnsToBeforeItsLastSyncIsNoticed`
+A secondary that loses its last second is [a separate bug](bug-secondary-loses-its-last-second.md).

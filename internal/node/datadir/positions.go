@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/storage/vfs/spanfs"
@@ -36,12 +38,18 @@ type witness struct {
 
 func (w witness) formatName() string { return fmt.Sprintf(witnessFormat, w.id, w.count) }
 
-// Tracker renames the position and the witness of one secondary. One goroutine at a time may use it.
+// Tracker renames the position and the witness of one secondary. It is safe for concurrent use.
 type Tracker struct {
 	files                       vfs.FS
 	directory, primaryDirectory string
+
+	// Each mutex is held while one disk works, so that a hung primary is not taken for a hung secondary.
+	positionMutex, witnessMutex sync.Mutex
 	position                    position
 	witness                     witness
+	durableWitnessCount         uint64 // belongs to witnessMutex
+	// The counts of the latest position whose rename has begun, and of the latest durable one.
+	startedCount, durableCount atomic.Uint64
 }
 
 // GetTrackers returns one for each secondary, after OpenPositions.
@@ -81,6 +89,9 @@ func (d *Directory) OpenPositions(lastSequence uint64) error {
 			return fmt.Errorf("data directory %s: %w", member.Path, err)
 		}
 		d.trackers = append(d.trackers, tracker)
+	}
+	if trackers := d.trackers; d.Disks.Span != nil {
+		d.Disks.Span.SetSyncConfirmation(func(disk int) error { return trackers[disk-1].confirmSync() })
 	}
 	return nil
 }
@@ -172,25 +183,60 @@ func (t *Tracker) listPositions() (positions []position, err error) {
 
 // AdvancePosition makes a WAL detectable that ends below walSequence. It blocks on the secondary only.
 func (t *Tracker) AdvancePosition(walSequence uint64) error {
+	t.positionMutex.Lock()
+	defer t.positionMutex.Unlock()
 	return t.storePosition(position{t.position.count, walSequence, t.position.fileID})
+}
+
+// confirmSync makes every state of the secondary from before the call detectable. It ends each sync there, so nothing
+// relies on a write that a rollback could remove unnoticed. Concurrent calls share their renames.
+func (t *Tracker) confirmSync() (err error) {
+	minCount := t.startedCount.Load() + 1
+	t.positionMutex.Lock()
+	for err == nil && t.durableCount.Load() < minCount {
+		err = t.storePosition(t.position)
+	}
+	t.positionMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return t.storeWitness(minCount)
 }
 
 func (t *Tracker) storePosition(next position) error {
 	next.count++
+	t.startedCount.Store(next.count)
 	if err := t.files.Rename(path.Join(t.directory, t.position.formatName()), path.Join(t.directory, next.formatName())); err != nil {
 		return err
 	}
 	t.position = next
-	return t.files.SyncDirectory(t.directory)
+	if err := t.files.SyncDirectory(t.directory); err != nil {
+		return err
+	}
+	t.durableCount.Store(next.count)
+	return nil
 }
 
 // AdvanceWitness may follow a successful AdvancePosition, and makes any earlier state of the secondary detectable. It
 // blocks on the primary only.
-func (t *Tracker) AdvanceWitness() error {
-	witnessed := witness{t.witness.id, t.position.count}
-	if err := t.files.Rename(path.Join(t.primaryDirectory, t.witness.formatName()), path.Join(t.primaryDirectory, witnessed.formatName())); err != nil {
+func (t *Tracker) AdvanceWitness() error { return t.storeWitness(t.durableCount.Load()) }
+
+// storeWitness returns once the witness is durably at minCount or more, which a durable position must have reached.
+func (t *Tracker) storeWitness(minCount uint64) error {
+	t.witnessMutex.Lock()
+	defer t.witnessMutex.Unlock()
+	if t.durableWitnessCount >= minCount {
+		return nil
+	}
+	if next := (witness{t.witness.id, t.durableCount.Load()}); next.count > t.witness.count {
+		if err := t.files.Rename(path.Join(t.primaryDirectory, t.witness.formatName()), path.Join(t.primaryDirectory, next.formatName())); err != nil {
+			return err
+		}
+		t.witness = next
+	}
+	if err := t.files.SyncDirectory(t.primaryDirectory); err != nil {
 		return err
 	}
-	t.witness = witnessed
-	return t.files.SyncDirectory(t.primaryDirectory)
+	t.durableWitnessCount = t.witness.count
+	return nil
 }

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// ProbeInterval is the age from which an earlier state of one data directory is detected.
+	// ProbeInterval is the age from which a secondary detects an earlier state of the primary.
 	ProbeInterval = time.Second
 	// A probe that lasts while maxSkippedCount more are due counts as a failure, unless its disk completes other writes. Unlike
 	// a timeout, that excludes a pause of the process. It must be short, because the WAL fills while the flush hangs.

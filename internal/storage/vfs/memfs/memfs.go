@@ -200,13 +200,14 @@ func (m *FS) SyncDirectory(directory string) error {
 
 // RunSyncs implements vfs.FS. It runs them in order, and counts them as one sync in the usage.
 func (m *FS) RunSyncs(syncs []func()) {
-	for index, run := range syncs {
+	var sharedCount int64 // the syncs of the longest function so far
+	for _, run := range syncs {
 		countBefore := m.GetUsage().SyncCount
 		run()
 		m.mutex.Lock()
-		if index > 0 && m.usage.SyncCount > countBefore {
-			m.usage.SyncCount--
-		}
+		count := m.usage.SyncCount - countBefore
+		m.usage.SyncCount -= min(count, sharedCount)
+		sharedCount = max(sharedCount, count, 1)
 		m.mutex.Unlock()
 	}
 }

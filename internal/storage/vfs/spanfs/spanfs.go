@@ -47,7 +47,8 @@ type tree struct {
 	durableNames sync.Map
 	renameMutex  sync.Mutex
 	// hasIntent means that intentFileName may exist.
-	hasIntent atomic.Bool
+	hasIntent        atomic.Bool
+	syncConfirmation atomic.Pointer[func(disk int) error]
 }
 
 // New returns the union of roots, whose paths must be clean. It creates data files on the primary; see NewView.
@@ -182,8 +183,8 @@ func (t *tree) createEntry(disk int, name string, create func(physicalPath strin
 func (f *FS) Open(name string, mode vfs.Mode) (file vfs.File, err error) {
 	mayCreate, isDataFile := mode&vfs.Create != 0, f.isDataFile(path.Base(name))
 	if isDataFile || !mayCreate {
-		_, err = f.visitDisks(name, true, func(_ int, physicalPath string) (err error) {
-			file, err = f.inner.Open(physicalPath, mode&^vfs.Create)
+		_, err = f.visitDisks(name, true, func(disk int, physicalPath string) (err error) {
+			file, err = f.openFile(disk, physicalPath, mode&^vfs.Create)
 			return err
 		})
 		if !mayCreate || !errors.Is(err, fs.ErrNotExist) {
@@ -195,7 +196,7 @@ func (f *FS) Open(name string, mode vfs.Mode) (file vfs.File, err error) {
 		disk = f.getTargetDisk()
 	}
 	err = f.createEntry(disk, name, func(physicalPath string) (err error) {
-		file, err = f.inner.Open(physicalPath, mode)
+		file, err = f.openFile(disk, physicalPath, mode)
 		return err
 	})
 	return file, err
@@ -248,12 +249,15 @@ func (t *tree) CountDataFiles(directory string) ([]int, error) {
 
 // SyncDirectory implements vfs.FS.
 func (t *tree) SyncDirectory(directory string) error {
-	_, err := t.visitDisks(directory, false, func(disk int, physicalPath string) error {
+	disks, err := t.visitDisks(directory, false, func(disk int, physicalPath string) error {
 		if err := t.inner.SyncDirectory(physicalPath); err != nil {
 			return err
 		}
 		return t.syncParents(disk, physicalPath)
 	})
+	for _, disk := range disks {
+		err = cmp.Or(err, t.confirmSync(disk))
+	}
 	return err
 }
 
