@@ -1,16 +1,13 @@
 package node
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 )
 
 func TestWALMeetsTheErasureDeadline(t *testing.T) {
@@ -57,7 +54,7 @@ func TestWALMeetsTheErasureDeadline(t *testing.T) {
 	}
 }
 
-// The deferred flush retains files ahead of the log's end, and a quiet node then writes into them for hours.
+// The deferred flush retains files ahead of the log's end, and a quiet node would take hours to pass them.
 func TestWALMeetsTheErasureDeadlineAfterAnOverload(t *testing.T) {
 	t.Parallel()
 	skipInShortMode(t)
@@ -75,9 +72,13 @@ func TestWALMeetsTheErasureDeadlineAfterAnOverload(t *testing.T) {
 	s.appendRandomValue(id, "key", "secret")
 	s.appendRandomValue(id, "key", "replacement")
 	s.runFor(maxLag)
-	var err error
-	if slices.ContainsFunc(s.members, func(m *testMember) bool { return isTextStored(t, m.fs.Clone(), "secret") }) {
-		err = errors.New("a file still has the value")
+	for _, m := range s.members {
+		require.False(t, isTextStored(t, m.fs.Clone(), "secret"), "node %d", m.id)
 	}
-	expectedtest.RequireFailure(t, err, "still has the value")
+	s.cutPower(s.members...)
+	s.start(s.members...)
+	s.runFor(5 * time.Second)
+	for _, m := range s.members {
+		require.True(t, m.node.groups.FindGroup(id).IsInStep(), "node %d replays the padding", m.id)
+	}
 }

@@ -20,7 +20,7 @@
 **Cost.** Only on nodes that hold such a topic, while it is written. A round syncs or rebases every replica; rounds are spaced so that their bases take at most 1 MiB/s. Erasing reads and rewrites what was written since the last round,
 and takes at most an eighth of the WAL's time. One append in that time waits for one step. A restart reads the ring once. A recovery no longer finds a second copy of those records in the released part of the WAL.
 
-**Left.** A node with thousands of replicas, or a slow disk, can miss a lag of seconds. Files that the deferred flush has retained ahead of the log's end are not erased, and go only once the log has passed them, which takes an idle node over two hours (`TestWALMeetsTheErasureDeadlineAfterAnOverload`, an expected failure).
+**Left.** A node with thousands of replicas, or a slow disk, can miss a lag of seconds. Retained files had [a bug of their own](bug-erased-values-stay-in-retained-wal-files.md).
 Quarantined, displaced and fenced data is kept whole, because it may be the only copy of acknowledged records.
 
 **Tests.** `TestWALMeetsTheErasureDeadline`, `TestErasureClearsEveryReleasedPayloadAndNoOther`, `TestErasedLogSurvivesDamageToTheFirstPageOfItsNewestFile`.

@@ -32,6 +32,9 @@ type erasure struct {
 	isReleased   bool // everything before end is, and the log is erasing it
 	stepTime     time.Duration
 	hasLoggedErr bool
+	// paddingBytes remain in the retained files. isPadding holds during a write that fills some of them.
+	paddingBytes int64
+	isPadding    bool
 }
 
 // erasureStep is the erasing that follows one write.
@@ -56,13 +59,47 @@ func (w *Writer) GetErasurePosition() int64 { return w.erasure.end.Position }
 // TickErasure starts a round, and requests the writes that it needs. The files of a deferred flush have their own deadline.
 func (w *Writer) TickErasure() {
 	e := &w.erasure
-	if e.end == (Pin{}) && e.dueTime != 0 && w.Now() >= e.dueTime && !w.IsRetaining() {
+	if e.end != (Pin{}) && e.dueTime == 0 && w.IsRetaining() {
+		e.dueTime = w.Now() // files leave the ring before this round has erased them
+	}
+	if w.isRoundDue() && e.paddingBytes == 0 && !w.extension.isRunning && !w.extension.isCreated {
 		if e.end, e.dueTime = w.GetOpenPin(), 0; e.notedSequence >= e.end.Sequence {
 			e.dueTime = w.Now() + minErasureDelay
 		}
 	}
-	if w.isErasureStepDue(w.oldestPin.Sequence) {
+	if w.isErasureStepDue(w.oldestPin.Sequence) || w.isPaddingDue() {
 		w.isNeeded = true
+	}
+}
+
+func (w *Writer) isRoundDue() bool {
+	e := &w.erasure
+	return e.end == Pin{} && e.dueTime != 0 && w.Now() >= e.dueTime && !w.IsRetaining()
+}
+
+// isPaddingDue reports that a round waits for the log to pass its retained files. They are never erased, because segments
+// may refer to them, and only a released one is deleted.
+func (w *Writer) isPaddingDue() bool {
+	e := &w.erasure
+	return e.paddingBytes > 0 && !e.isPadding && w.isRoundDue() && w.Now() >= e.stepTime
+}
+
+// addPadding lengthens the open payload if that is due. A replay skips the record.
+func (w *Writer) addPadding() (isPadded bool) {
+	if !w.isPaddingDue() {
+		return false
+	}
+	record := w.BeginRecord(recordOmittedBytes, 0)
+	record.Buffer = append(record.Buffer, make([]byte, min(w.erasure.paddingBytes, erasureStepBytes))...)
+	w.EndRecord(true)
+	w.erasure.isPadding = true
+	return true
+}
+
+// finishPadding follows each successful write, which took duration.
+func (w *Writer) finishPadding(duration time.Duration) {
+	if e := &w.erasure; e.isPadding {
+		e.isPadding, e.stepTime = false, w.Now()+erasurePauseFactor*duration
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 	RecordSyncBase
 	RecordPeerSequences // the peers' sequences that have changed since the previous write
 	recordCompressed    // a whole payload of other records; its ID is their size
-	recordOmittedBytes  // its ID is what the compression of entries has removed from this payload, as far as it counts
+	recordOmittedBytes  // its ID is what the compression of entries has removed from this payload, as far as it counts; any body is padding
 	// RecordSyncedOffset tells that a replica's store durably holds its batches below an offset, so that a replay
 	// need not keep them in memory.
 	RecordSyncedOffset

@@ -53,6 +53,7 @@ func (w *Writer) StartWrite() (retryDelay time.Duration) {
 		w.groupWriteStart = w.Now()
 	}
 	w.Events.HandleWALWriteStart()
+	isPadded := w.addPadding()
 	countedBytes := w.saveOmittedBytes()
 	w.writing, w.open.Buffer = w.open.Buffer, w.writing
 	w.writingWaiters, w.openWaiters = w.openWaiters, w.writingWaiters
@@ -60,7 +61,7 @@ func (w *Writer) StartWrite() (retryDelay time.Duration) {
 	w.openSequence++
 	w.position += vfs.AlignUp(int64(len(w.writing))+1) + int64(countedBytes)
 	w.isNeeded, w.isWriting, w.writeStart = false, true, w.Now()
-	w.attemptWrite(w.oldestPin.Sequence, w.shouldCompress(w.writing))
+	w.attemptWrite(w.oldestPin.Sequence, !isPadded && w.shouldCompress(w.writing))
 	return 0
 }
 
@@ -116,6 +117,7 @@ func (w *Writer) attemptWrite(releaseBefore uint64, shouldCompress bool) {
 			if erasing.isDue {
 				w.finishErasureStep(erasing)
 			}
+			w.finishPadding(duration)
 			w.Events.HandleWALWriteEnd(duration)
 			w.compressor.observeWrite(len(payload), shouldCompress && len(payload) == len(w.writing))
 			w.finishWrite()
@@ -163,6 +165,7 @@ func (w *Writer) StartWriter(log *wal.Log, decoder *Decoder, nodePin Pin) {
 // observeLog takes the state of a log that is not being written.
 func (w *Writer) observeLog(log *wal.Log) {
 	w.missingFileCount = max(wal.DefaultFileCount-log.GetFileCount(), 0)
+	w.erasure.paddingBytes = log.GetUnwrittenRetainedBytes()
 	w.retention.observeLog(log)
 }
 

@@ -34,6 +34,11 @@ func (l *Log) TakeReleasedFiles() (fileNumbers []int) {
 	return fileNumbers
 }
 
+// GetUnwrittenRetainedBytes returns how much the log must still write before it has passed all retained files.
+func (l *Log) GetUnwrittenRetainedBytes() int64 {
+	return max(l.ring.firstGeneration*l.ring.fileBytes-l.end, 0)
+}
+
 // GetLastAddress returns the address of the last payload. An address counts the bytes in the bodies of all sectors
 // since position 0, so that the addresses of a payload are consecutive.
 func (l *Log) GetLastAddress() int64 {
