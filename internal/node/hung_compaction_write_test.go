@@ -1,14 +1,12 @@
 package node
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/storage/vfs/memfs"
 )
 
@@ -32,9 +30,11 @@ func TestCompactionThatHangsInAWriteReleasesItsSlot(t *testing.T) {
 	s.runFor(90 * time.Second)
 	require.True(t, hasHung)
 	require.NotEmpty(t, s.third.node.health.GetDiskProblem())
-	var err error
-	if *accessField[int](&s.third.node.compactor, "compactionCount") > 0 {
-		err = errors.New("the hung pass keeps its slot")
-	}
-	expectedtest.RequireFailure(t, err, "keeps its slot")
+	compactionCount := accessField[int](&s.third.node.compactor, "compactionCount")
+	require.Zero(t, *compactionCount)
+
+	s.runFor(10 * time.Minute)
+	require.Empty(t, s.third.node.health.GetDiskProblem())
+	require.Zero(t, *compactionCount)
+	require.Equal(t, s.leader.getGroup().GetCoverage().CompactedThrough, s.third.getGroup().GetCoverage().CompactedThrough)
 }

@@ -19,9 +19,7 @@ At first a step that had just returned from a slow write could be abandoned too,
 (`TestChangeOfPolicyWaitsForAFollowersCancelledPass`).
 
 **Cost and limits.** An abandoned pass keeps its I/O buffers, about 2 MiB, so a node abandons at most four at a time. The timeout
-[was too short](bug-slow-read-restarts-compaction.md), and is now at least a minute. A step that hangs in a write, a key file or a spill file keeps its slot; the node reports
-a disk failure.
+[was too short](bug-slow-read-restarts-compaction.md), and is now at least a minute. Hung writes are [a separate bug](bug-hung-compaction-write.md).
 
 **Tests.** `TestHungReadOfACompactionIsADiskProblem`, `TestHungCompactionReleasesItsSlot`, `TestReplicaWithAHungCompactionRemovesReplacedValues`,
 `TestJobAbandonedAtEveryReadLeavesTheStoreToItsSuccessor`, `TestAbandonedSamplerDoesNotSaveItsFile`.
-`TestCompactionThatHangsInAWriteReleasesItsSlot` is an expected failure.

@@ -39,7 +39,7 @@ func (c *Runner) surveyErasure(g *group.Group, isReady bool, survey *Survey) {
 	switch urgent := &survey.erasure; {
 	case urgency < 1:
 	case state.isCompacting:
-		urgent.hasSlot = true
+		urgent.hasSlot = urgent.hasSlot || !c.isParked(g)
 	case isReady && (urgent.next == nil || state.compactionTime < getState(urgent.next).compactionTime):
 		urgent.next = g
 	}

@@ -16,6 +16,9 @@ import (
 // maxAbandonedTaskCount bounds the goroutines and I/O buffers that reads without a slot keep.
 const maxAbandonedTaskCount = 4
 
+// maxParkedTaskCount bounds the tasks that keep the memory of a pass without a slot.
+const maxParkedTaskCount = MaxCompactionCount
+
 // minAbandonTimeout exceeds iosched.HungReadTimeout: leaders move first, and an abandoned pass loses its work.
 const minAbandonTimeout = time.Minute
 
@@ -29,6 +32,9 @@ type slotTask struct {
 	abandon       func() (compaction.PendingRead, bool)
 	stepStartTime atomic.Int64 // set off the loop; 0 unless a step runs
 	isAbandoned   bool         // it has no slot, and may not change the replica's state
+	// isParked means that its step hangs where it cannot be abandoned, as in a rename. It has no slot until the step returns,
+	// and no other task may run on its replica.
+	isParked bool
 	// hungRead is the read of an abandoned task until its files are suspended. The replica's next task would hang too.
 	hungRead        *compaction.PendingRead
 	maxStepDuration time.Duration
@@ -46,8 +52,44 @@ func (c *Runner) runTaskStep(task *slotTask, estimatedBytes int, run func(*segme
 			task.maxStepDuration = max(task.maxStepDuration, c.Now()-startTime)
 			state.maxStepDuration = max(state.maxStepDuration, task.maxStepDuration)
 		}
+		if task.isParked {
+			task.isParked = false
+			c.compactionCount++ // the next pass waits until the count is below its bound again
+		}
 		done(err)
 	})
+}
+
+func (c *Runner) countParkedTasks() (count int) {
+	for _, task := range c.tasks {
+		if task.isParked {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *Runner) isParked(g *group.Group) bool {
+	return slices.ContainsFunc(c.tasks, func(task *slotTask) bool { return task.group == g && task.isParked })
+}
+
+// freeHungSlot abandons task, or else parks it, and reports whether either was possible.
+func (c *Runner) freeHungSlot(task *slotTask) bool {
+	parkedCount := c.countParkedTasks()
+	if len(c.tasks)-c.compactionCount-parkedCount < maxAbandonedTaskCount {
+		if read, isAbandoned := task.abandon(); isAbandoned {
+			c.freeSlot(task.group, compaction.ErrAbandoned)
+			if task.isAbandoned = true; !read.IsOutputWrite {
+				task.hungRead = &read
+			}
+			getState(task.group).sampling = samplingState{} // a hung step may own the sampler
+			return true
+		}
+	}
+	if task.isParked = parkedCount < maxParkedTaskCount; task.isParked {
+		c.compactionCount--
+	}
+	return task.isParked
 }
 
 func (c *Runner) hasHungRead(g *group.Group) bool {
@@ -70,7 +112,7 @@ func (c *Runner) checkFileReplacement(task *slotTask, stepStartTime time.Duratio
 	return g.GetLeader() != c.Config.ID || c.Now()-max(stepStartTime, task.noSourceTime) > leaderTimeoutFactor*getAbandonTimeout(g)
 }
 
-// abandonHungTasks frees the slot of each task whose read does not return, and makes backfill replace the files.
+// abandonHungTasks frees the slot of each task whose step does not return, and makes backfill replace the files of a read.
 // A task whose files cannot be replaced continues, unless isSlotNeeded by another replica.
 func (c *Runner) abandonHungTasks(isSlotNeeded bool) {
 	for _, task := range c.tasks {
@@ -80,12 +122,8 @@ func (c *Runner) abandonHungTasks(isSlotNeeded bool) {
 		}
 		g := task.group
 		canReplace := c.checkFileReplacement(task, startTime)
-		if !task.isAbandoned && (canReplace || isSlotNeeded) && len(c.tasks)-c.compactionCount < maxAbandonedTaskCount {
-			if read, isAbandoned := task.abandon(); isAbandoned {
-				c.freeSlot(g, compaction.ErrAbandoned)
-				task.isAbandoned, task.hungRead, isSlotNeeded = true, &read, false
-				getState(g).sampling = samplingState{} // a hung step may own the sampler
-			}
+		if !task.isAbandoned && !task.isParked && (canReplace || isSlotNeeded) && c.freeHungSlot(task) {
+			isSlotNeeded = false
 		}
 		if read := task.hungRead; canReplace && read != nil && read.Offsets.Start < read.Offsets.End {
 			ratio := g.GetCoverage().RawBytes/max(g.GetCoverage().StoredBytes, 1) + 1

@@ -14,6 +14,6 @@ func (c *Runner) CheckInvariants(groups []*group.Group, closingCount int) error 
 			compactionCount++
 		}
 	}
-	return invariant.CheckOrder("replicas with isCompacting <= compactionCount <= those plus closing replicas",
-		compactionCount, c.compactionCount, compactionCount+closingCount)
+	return invariant.CheckOrder("replicas with isCompacting <= compactionCount plus parked tasks <= those plus closing replicas",
+		compactionCount, c.compactionCount+c.countParkedTasks(), compactionCount+closingCount)
 }

@@ -1,6 +1,7 @@
 package compaction
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 
@@ -9,10 +10,10 @@ import (
 )
 
 // ErrAbandoned is the result of every step after Abandon.
-var ErrAbandoned = errors.New("abandoned because a read of a segment did not return")
+var ErrAbandoned = errors.New("abandoned because a read of a segment or a write of the output did not return")
 
-// stepGuard lets another goroutine end a Job or a Sampler whose step waits for a read. A step holds the mutex at all
-// other times, so no write follows a successful abandonStep.
+// stepGuard lets another goroutine end a Job or a Sampler whose step waits for a read, or for a write of its
+// temporary output. A step holds the mutex at all other times, so the store does not change after a successful abandonStep.
 type stepGuard struct {
 	mutex       sync.Mutex
 	isAbandoned bool
@@ -23,6 +24,8 @@ type stepGuard struct {
 type PendingRead struct {
 	Offsets     segment.Range
 	StoredBytes int
+	// IsOutputWrite replaces those while the step writes its temporary output.
+	IsOutputWrite bool
 }
 
 // runStep runs step, which adds its I/O to usage, under the mutex.
@@ -52,6 +55,13 @@ func (g *stepGuard) runRead(arguments PendingRead, read func()) error {
 	return nil
 }
 
+// runOutputWrite implements segment.Rewriter.RunOutputWrite. It requires the mutex.
+func (g *stepGuard) runOutputWrite(write func() error) (err error) {
+	guardErr := g.runRead(PendingRead{IsOutputWrite: true}, func() { err = write() })
+	g.lastRead = PendingRead{}
+	return cmp.Or(guardErr, err)
+}
+
 func (g *stepGuard) abandonStep(releaseMemory func()) (read PendingRead, isAbandoned bool) {
 	if !g.mutex.TryLock() {
 		return read, false
@@ -65,8 +75,8 @@ func (g *stepGuard) abandonStep(releaseMemory func()) (read PendingRead, isAband
 	return g.lastRead, true
 }
 
-// Abandon may run beside Step, and does not block. It fails while the step does anything but read a segment. After it
-// succeeds, the job holds only its I/O buffers and another job may run on the store. It must still be closed.
+// Abandon may run beside Step, and does not block. It fails while the step does anything but read a segment or write
+// its temporary output. After it succeeds, the job holds only its I/O buffers and another job may run on the store. It must still be closed.
 func (j *Job) Abandon() (read PendingRead, isAbandoned bool) {
 	return j.guard.abandonStep(func() {
 		if j.table != nil {

@@ -11,10 +11,10 @@ import (
 	"pacelog/internal/storage/vfs"
 )
 
-// readHookFS calls beforeRead within each read of a segment.
+// readHookFS calls beforeRead within each read of a segment, and beforeOutputWrite within each write of a temporary file.
 type readHookFS struct {
 	vfs.FS
-	beforeRead func()
+	beforeRead, beforeOutputWrite func()
 }
 
 type readHookFile struct {
@@ -24,6 +24,9 @@ type readHookFile struct {
 
 func (f *readHookFS) Open(name string, mode vfs.Mode) (vfs.File, error) {
 	file, err := f.FS.Open(name, mode)
+	if err == nil && strings.HasSuffix(name, ".tmp") {
+		return outputHookFile{file, f}, nil
+	}
 	if err != nil || !strings.HasSuffix(name, ".seg") {
 		return file, err
 	}
@@ -37,7 +40,25 @@ func (f readHookFile) ReadAt(buffer []byte, position int64) (int, error) {
 	return f.File.ReadAt(buffer, position)
 }
 
+type outputHookFile readHookFile
+
+func (f outputHookFile) WriteAt(buffer []byte, position int64) (int, error) {
+	if f.fs.beforeOutputWrite != nil {
+		f.fs.beforeOutputWrite()
+	}
+	return f.File.WriteAt(buffer, position)
+}
+
 func TestJobAbandonedAtEveryReadLeavesTheStoreToItsSuccessor(t *testing.T) {
+	checkAbandonedJobs(t, func(hooked *readHookFS, hook func()) { hooked.beforeRead = hook })
+}
+
+func TestJobAbandonedAtEveryOutputWriteLeavesTheStoreToItsSuccessor(t *testing.T) {
+	checkAbandonedJobs(t, func(hooked *readHookFS, hook func()) { hooked.beforeOutputWrite = hook })
+}
+
+// checkAbandonedJobs abandons one job in each call of the hook that setHook installs.
+func checkAbandonedJobs(t *testing.T, setHook func(hooked *readHookFS, hook func())) {
 	log := generateLog(120, segmenttest.Shape{KeyCount: 150, MaxRecordCount: 3, ValueBytes: 30, TombstonePercent: 20})
 	original := newReplica(t, 1, segment.Options{BlockBytes: 512, SegmentBytes: 2048})
 	original.write(t, log.Batches)
@@ -51,14 +72,14 @@ func TestJobAbandonedAtEveryReadLeavesTheStoreToItsSuccessor(t *testing.T) {
 			r.store, _, err = segment.Open(hooked, original.store.GetDirectory(), r.options)
 			require.NoError(t, err)
 			job, readCount, isAbandoned := NewJob(r.store, target, memoryBytes), 0, false
-			hooked.beforeRead = func() {
+			setHook(hooked, func() {
 				if readCount++; readCount == readNumber {
 					if _, isAbandoned = job.Abandon(); isAbandoned {
 						require.Empty(t, job.table.slots)
 						r.compact(t, target)
 					}
 				}
-			}
+			})
 			for isDone := false; !isDone && err == nil; {
 				isDone, _, err = job.Step()
 			}

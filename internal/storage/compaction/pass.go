@@ -44,6 +44,7 @@ func newPass(store *segment.Store, guard *stepGuard, target Target, table *keyTa
 	if err != nil || len(rewriter.Extents) == 0 {
 		return nil, err
 	}
+	rewriter.RunOutputWrite = guard.runOutputWrite
 	rewriter.LimitAppendTimeInterval(target.AppendTimeIntervalMillis)
 	table.removeAll()
 	coverage := store.GetCoverage()

@@ -37,6 +37,8 @@ type Progress struct {
 type Rewriter struct {
 	Extents    []Extent // contiguous from the start of the range; the last may extend beyond it
 	BlockBytes int
+	// RunOutputWrite, unless nil, must call write, which changes only the temporary output. Its error ends the rewrite.
+	RunOutputWrite func(write func() error) error
 
 	// Records of different intervals never share a rewritten block, or the newest would keep the others
 	// from ageing out.
@@ -157,7 +159,7 @@ func (r *Rewriter) writeEncoded(usage *vfs.Usage) error {
 			}
 			r.output, r.outputID = newLayout(r.output.End, r.output.compactionPoint), s.allocateID()
 		}
-		if err := useFile(s.fs, s.getPath(r.outputID, temporarySuffix), vfs.Create, usage, func(file dataFile) (err error) {
+		if err := r.useOutput(vfs.Create, usage, func(file dataFile) (err error) {
 			r.output, r.encoded, err = file.appendBlocks(r.output, r.encoded, s.options)
 			return err
 		}); err != nil {
@@ -166,6 +168,14 @@ func (r *Rewriter) writeEncoded(usage *vfs.Usage) error {
 	}
 	r.encoded = nil
 	return nil
+}
+
+func (r *Rewriter) useOutput(mode vfs.Mode, usage *vfs.Usage, use func(dataFile) error) error {
+	write := func() error { return useFile(r.store.fs, r.store.getPath(r.outputID, temporarySuffix), mode, usage, use) }
+	if r.RunOutputWrite != nil {
+		return r.RunOutputWrite(write)
+	}
+	return write()
 }
 
 // Commit durably replaces the appended range. DeleteStep removes the files that this makes obsolete.
@@ -188,7 +198,7 @@ func (r *Rewriter) Commit(usage *vfs.Usage) error {
 func (r *Rewriter) installOutput(usage *vfs.Usage) error {
 	s := r.store
 	temporaryPath, finalPath := s.getPath(r.outputID, temporarySuffix), s.getPath(r.outputID, segmentSuffix)
-	if err := useFile(s.fs, temporaryPath, vfs.Existing, usage, func(file dataFile) error {
+	if err := r.useOutput(vfs.Existing, usage, func(file dataFile) error {
 		if err := file.writeHeader(header{layout: r.output, marks: r.outputMarks}, 0, slotCount); err != nil {
 			return err
 		}
