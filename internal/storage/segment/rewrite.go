@@ -171,7 +171,9 @@ func (r *Rewriter) writeEncoded(usage *vfs.Usage) error {
 }
 
 func (r *Rewriter) useOutput(mode vfs.Mode, usage *vfs.Usage, use func(dataFile) error) error {
-	write := func() error { return useFile(r.store.fs, r.store.getPath(r.outputID, temporarySuffix), mode, usage, use) }
+	write := func() error {
+		return useFile(r.store.fs, r.store.getPath(r.outputID, temporarySuffix), mode, usage, use)
+	}
 	if r.RunOutputWrite != nil {
 		return r.RunOutputWrite(write)
 	}
