@@ -22,7 +22,7 @@ const (
 	turnSpacing        = PlanInterval
 	minBalanceInterval = time.Second
 	maxBalanceInterval = 20 * time.Second
-	// A move for the count may leave the peer with 1/trafficToleranceDivisor more traffic than this node.
+	// A difference of 1/trafficToleranceDivisor of a node's traffic is not worth a leader change. A move for the count may create one.
 	trafficToleranceDivisor = 10
 	// minBalancedTraffic is the difference, in bytes per second, below which traffic counts as equal.
 	minBalancedTraffic = minGroupWeight
@@ -75,24 +75,25 @@ func (b *balancer) evenLoads() {
 	for i := range quietFirst {
 		b.moveGroup(&quietFirst[i], "", func(node ids.Node, health *Health) bool { return b.evensCount(&quietFirst[i], node, health) })
 	}
-	// Where groups that are too busy to move cause the difference, the others would use up their leader change of the minute
-	// and gain nothing.
-	if b.sumMovableTraffic()*trafficToleranceDivisor <= b.Self.BytesPerSecond {
-		return
-	}
-	for i := range b.Groups {
-		b.moveGroup(&b.Groups[i], "", func(node ids.Node, health *Health) bool { return b.evensTraffic(&b.Groups[i], node, health) })
+	// The quietest groups, which together are within the tolerance, would use up their leader change of the minute and gain nothing.
+	movable, remainingBytesPerSecond := b.listMovableGroups()
+	for _, group := range movable {
+		if remainingBytesPerSecond*trafficToleranceDivisor <= b.Self.BytesPerSecond {
+			return
+		}
+		remainingBytesPerSecond -= group.BytesPerSecond
+		b.moveGroup(group, "", func(node ids.Node, health *Health) bool { return b.evensTraffic(group, node, health) })
 	}
 }
 
-// sumMovableTraffic counts the groups that are small enough for any of their followers, whose turn need not be due.
-func (b *balancer) sumMovableTraffic() (bytesPerSecond int64) {
+// listMovableGroups returns the groups that are small enough for any of their followers, whose turn need not be due, and their traffic.
+func (b *balancer) listMovableGroups() (groups []*Group, bytesPerSecond int64) {
 	for i := range b.Groups {
 		if group := &b.Groups[i]; slices.ContainsFunc(group.InStep, func(node ids.Node) bool { return b.fitsPeer(group, b.ensurePeer(node)) }) {
-			bytesPerSecond += group.BytesPerSecond
+			groups, bytesPerSecond = append(groups, group), bytesPerSecond+group.BytesPerSecond
 		}
 	}
-	return bytesPerSecond
+	return groups, bytesPerSecond
 }
 
 // findImbalances returns the time between two turns of one peer. It ignores whether a peer may lead, so balanceDelay
@@ -100,10 +101,12 @@ func (b *balancer) sumMovableTraffic() (bytesPerSecond int64) {
 func (b *balancer) findImbalances(previous map[ids.Node]imbalance) time.Duration {
 	var peers []ids.Node
 	firstGroups := map[ids.Node]ids.Group{}
+	peakBytesPerSecond := b.Self.BytesPerSecond
 	for i := range b.Groups {
 		for _, node := range b.Groups[i].InStep {
 			if _, isKnown := firstGroups[node]; !isKnown {
 				peers, firstGroups[node] = append(peers, node), b.Groups[i].ID
+				peakBytesPerSecond = max(peakBytesPerSecond, b.ensurePeer(node).BytesPerSecond)
 			}
 		}
 	}
@@ -116,7 +119,9 @@ func (b *balancer) findImbalances(previous map[ids.Node]imbalance) time.Duration
 		if state.hasStarted {
 			trafficRatio, countRatio = balanceStopRatio, balanceStopRatio
 		}
-		state.lacksTraffic = float64(health.BytesPerSecond+minBalancedTraffic) < trafficRatio*float64(b.Self.BytesPerSecond)
+		// Two nodes that are both almost idle beside a busy one can differ by any ratio, and would serve a group equally well.
+		state.lacksTraffic = float64(health.BytesPerSecond+minBalancedTraffic) < trafficRatio*float64(b.Self.BytesPerSecond) &&
+			(b.Self.BytesPerSecond-health.BytesPerSecond)*trafficToleranceDivisor > peakBytesPerSecond
 		state.lacksCount = float64(health.LeaderCount) < countRatio*float64(b.Self.LeaderCount)
 		if !isKnown {
 			state.nextTurnTime = b.Now + balanceDelay + getTurnPhase(firstGroups[node], interval)

@@ -124,3 +124,32 @@ func TestQuietGroupsStayIfTheyCannotEvenTheTrafficOfHotOnes(t *testing.T) {
 	f.runFor(time.Minute)
 	require.LessOrEqual(t, f.transferCount, hotCount)
 }
+
+func TestQuietGroupsStayOnNodesThatAreAlmostIdleBesideBusyOnes(t *testing.T) {
+	t.Parallel()
+	f := newFleetModel(6, 2500, func(int) int64 { return 200 })
+	hasHotGroup := map[ids.Node]bool{0: true, 1: true}
+	for index, group := range f.groups {
+		switch group.leader = group.replicas[index%3]; {
+		case !hasHotGroup[group.leader]:
+			group.bytesPerSecond, hasHotGroup[group.leader] = 5_000_000, true
+		case group.leader == 0:
+			group.bytesPerSecond *= 3
+		}
+	}
+	f.runFor(time.Minute)
+	require.Zero(t, f.transferCount)
+}
+
+func TestQuietGroupsDoNotMoveTogetherWithAHotOne(t *testing.T) {
+	t.Parallel()
+	const hotCount = 4
+	f := newFleetModel(3, 300, func(int) int64 { return 9_000 })
+	for index, group := range f.groups {
+		if group.leader = group.replicas[index%3]; index < hotCount {
+			group.leader, group.bytesPerSecond = 0, 6_000_000
+		}
+	}
+	f.runFor(time.Minute)
+	require.LessOrEqual(t, f.transferCount, hotCount)
+}
