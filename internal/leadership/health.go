@@ -71,14 +71,14 @@ type Health struct {
 	LeaderCount    int
 	BytesPerSecond int64 // appended as leader
 
-	// MissShare is MissShare.Total. It has its own message, and is not part of the encoding.
-	MissShare float64
+	// MissShare is MissShare.Total, and OngoingMissShare is MissShare.Ongoing. They have their own message, and are not part of the encoding.
+	MissShare, OngoingMissShare float64
 	// ClientMissBound is the most appends that packet loss on the node's client links is likely to delay, as a share. It
 	// is 0 for a node without producers, and travels with MissShare.
 	ClientMissBound float64
-	// UnfitShare is MissShare.Recurring while the node is unfit, and otherwise 0; see judgeOutcome. Only the node
-	// itself knows it. Its peers see the election backoff.
-	UnfitShare float64
+	// UnfitShare and UnfitRecentShare are MissShare.Recurring and MissShare.Recent while the node is unfit, and otherwise 0; see
+	// judgeOutcome. Only the node itself knows them. Its peers see the election backoff.
+	UnfitShare, UnfitRecentShare float64
 	// RecentMissTime is the latest evaluation that found a miss within its last two intervals. It is not sent either.
 	RecentMissTime time.Duration
 }
@@ -272,9 +272,9 @@ func (m *Monitor) UpdateHealth(now time.Duration, c Conditions) Health {
 	if isQueueing {
 		m.queueingMemoryEnd = now + overloadMemory
 	}
-	unfitShare := 0.0
+	var unfitShare MissShare
 	if m.outcome.isUnfit {
-		unfitShare = m.outcome.share.Recurring
+		unfitShare = m.outcome.share
 	}
 	if c.IsFailed {
 		m.RecordFailure(now)
@@ -291,7 +291,7 @@ func (m *Monitor) UpdateHealth(now time.Duration, c Conditions) Health {
 		IsInElectionBackoff: m.IsActive(now) || c.IsCutOffFromQuorum, HeadroomAge: headroomAge,
 		IsQueueing: isQueueing, WasQueueing: m.queueing.countSamples() >= overloadExitCount,
 		Delay: m.GetDelay(), Pressure: c.Pressure, LeaderCount: c.LeaderCount, BytesPerSecond: c.LeaderByteRate,
-		MissShare: m.outcome.share.Total, UnfitShare: unfitShare, ClientMissBound: m.clientLosses.missBound,
-		RecentMissTime: m.recentMissTime,
+		MissShare: m.outcome.share.Total, OngoingMissShare: m.outcome.share.Ongoing, ClientMissBound: m.clientLosses.missBound,
+		UnfitShare: unfitShare.Recurring, UnfitRecentShare: unfitShare.Recent, RecentMissTime: m.recentMissTime,
 	}
 }

@@ -8,6 +8,8 @@ const (
 	// The short window finds frequent stalls within seconds, and the long one finds rare stalls.
 	shortBucketCount = 10
 	longBucketCount  = 30
+	// recentBucketCount is how long a successor must have served well after an episode of misses, and that episode's longest duration.
+	recentBucketCount = 6
 	// baseRoundTripPeriod is half of the longest time for which a LinkMeter remembers its shortest round trip.
 	baseRoundTripPeriod = 4 * time.Second
 )
@@ -20,6 +22,14 @@ type MissShare struct {
 	// Recurring omits the two worst seconds, because a transfer cannot undo a stall that has ended. A leader is
 	// judged by it. It is 0 if the short window has no miss.
 	Recurring float64
+	// Ongoing is Total without the worst episode before the last recentBucketCount seconds, and Recent is the part of Recurring
+	// in those seconds. This second pair keeps a successor's one past episode from counting for the whole long window.
+	Ongoing, Recent float64
+}
+
+// getMax returns the larger value of each field.
+func (s MissShare) getMax(other MissShare) MissShare {
+	return MissShare{max(s.Total, other.Total), max(s.Recurring, other.Recurring), max(s.Ongoing, other.Ongoing), max(s.Recent, other.Recent)}
 }
 
 // getStageLimit returns the delay of one stage at which an append misses latencyTarget. The other stages need the rest.
@@ -52,24 +62,36 @@ func (m *MissMeter) GetShare(now time.Duration) (share MissShare) {
 	if m.countedEnd == 0 || currentIndex-m.newestIndex > longBucketCount {
 		return share
 	}
-	var sum, worst, secondWorst time.Duration
+	var sums [longBucketCount + 1]time.Duration // by age
+	var sum, worst, secondWorst, worstEpisode time.Duration
 	hasRecentMiss := false
 	for age := int64(1); age <= longBucketCount; age++ {
 		if index := currentIndex - age; index >= 0 && index <= m.newestIndex {
 			missed := m.buckets[index%int64(len(m.buckets))]
 			sum, worst, secondWorst = sum+missed, max(worst, missed), max(secondWorst, min(worst, missed))
 		}
+		if sums[age] = sum; age >= 2*recentBucketCount {
+			worstEpisode = max(worstEpisode, sum-sums[age-recentBucketCount])
+		}
+		if age == recentBucketCount {
+			share.Recent = getTimeShare(sum-worst-secondWorst, shortBucketCount-2)
+		}
 		if age == shortBucketCount {
 			hasRecentMiss = sum > 0
 		}
 		if age == shortBucketCount || age == longBucketCount {
-			share.Total = max(share.Total, float64(sum)/float64(age*int64(MissInterval)))
+			share.Total = max(share.Total, getTimeShare(sum, age))
 			if hasRecentMiss {
-				share.Recurring = max(share.Recurring, float64(sum-worst-secondWorst)/float64((age-2)*int64(MissInterval)))
+				share.Recurring = max(share.Recurring, getTimeShare(sum-worst-secondWorst, age-2))
 			}
 		}
 	}
+	share.Ongoing = max(getTimeShare(sums[recentBucketCount], recentBucketCount), getTimeShare(sum-worstEpisode, longBucketCount-recentBucketCount))
 	return share
+}
+
+func getTimeShare(missed time.Duration, bucketCount int64) float64 {
+	return float64(missed) / float64(bucketCount*int64(MissInterval))
 }
 
 // HasRecentMiss reports whether the current or the previous bucket has a miss.

@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -24,8 +25,13 @@ type PeerOutcome struct {
 	// Health is the peer's own report, whose MissShare is valid only with HasReport. Release 0.4.0 sends none.
 	Health    Health
 	HasReport bool
-	// MissShare is a result of judgeOutcome: the peer's report, or more if this node has seen more.
-	MissShare float64
+	// MissShare and OngoingMissShare are results of judgeOutcome: the peer's report, or more if this node has seen more.
+	MissShare, OngoingMissShare float64
+}
+
+// isExceeding reports whether a leader with this share misses the target too often, and over ratio times as often as a peer.
+func (s MissShare) isExceeding(ratio, peerTotal, peerOngoing float64) bool {
+	return s.Recurring > max(maxMissShare, ratio*peerTotal) || s.Recent > max(maxMissShare, ratio*peerOngoing)
 }
 
 // outcome is the result of judgeOutcome for the node itself.
@@ -43,33 +49,35 @@ func judgeOutcome(now time.Duration, loop *MissMeter, clientShare float64, peers
 	loopShare := loop.GetShare(now)
 	linkShare, hasRecentLinkMiss := getOwnLinkShare(now, peers)
 	// The peers must learn of every miss, whatever its cause, or they would take an overloaded node for a better one.
-	result := outcome{share: MissShare{max(loopShare.Total, linkShare.Total, clientShare), loopShare.Recurring}, hasRecentMiss: loop.HasRecentMiss(now)}
-	if !linksCarryOverload {
-		result.share.Recurring = max(loopShare.Recurring, linkShare.Recurring, clientShare)
+	result := outcome{share: loopShare.getMax(linkShare).getMax(MissShare{Total: clientShare, Recurring: clientShare, Ongoing: clientShare})}
+	if result.hasRecentMiss = loop.HasRecentMiss(now); linksCarryOverload {
+		result.share.Recurring, result.share.Recent = loopShare.Recurring, loopShare.Recent
+	} else {
 		result.hasRecentMiss = result.hasRecentMiss || hasRecentLinkMiss || clientShare > 0
 	}
 	betterCount, stablerCount := 0, 0
 	for index := range peers {
 		peer := &peers[index]
 		observed := peer.Link.GetShare(now)
-		peer.MissShare = peer.Health.MissShare
+		peer.MissShare, peer.OngoingMissShare = peer.Health.MissShare, peer.Health.OngoingMissShare
 		if !peer.HasReport {
 			peer.MissShare = max(0, observed.Total-loopShare.Total)
+			peer.OngoingMissShare = peer.MissShare
 		} else if observed.Recurring > missRatio*max(loopShare.Total, linkShare.Total) {
 			peer.MissShare = max(peer.MissShare, observed.Recurring) // a peer with one busy link cannot attribute its misses
+			peer.OngoingMissShare = peer.MissShare
 		}
 		if peer.Health.IsFailed || peer.Health.WasOverloaded {
 			continue
 		}
-		if missRatio*peer.MissShare < result.share.Recurring {
+		if result.share.isExceeding(missRatio, peer.MissShare, peer.OngoingMissShare) {
 			betterCount++
 		}
-		if unstableMissRatio*peer.MissShare < result.share.Recurring {
+		if result.share.isExceeding(unstableMissRatio, peer.MissShare, peer.OngoingMissShare) {
 			stablerCount++
 		}
 	}
-	result.isUnfit = result.share.Recurring > maxMissShare && isAtLeastHalf(betterCount, len(peers))
-	result.isUnstable = result.share.Recurring > maxMissShare && isAtLeastHalf(stablerCount, len(peers))
+	result.isUnfit, result.isUnstable = isAtLeastHalf(betterCount, len(peers)), isAtLeastHalf(stablerCount, len(peers))
 	return result
 }
 
@@ -78,26 +86,29 @@ func isAtLeastHalf(count, total int) bool { return count > 0 && 2*count >= total
 // getOwnLinkShare returns the misses that most links have in common, which the node itself therefore causes. A single
 // link does not show which of its ends is at fault.
 func getOwnLinkShare(now time.Duration, peers []PeerOutcome) (share MissShare, hasRecentMiss bool) {
-	var totals, recurring []float64
+	var shares []MissShare
 	for _, peer := range peers {
 		if peer.Link.IsMeasured(now) {
-			observed := peer.Link.GetShare(now)
-			totals, recurring = append(totals, observed.Total), append(recurring, observed.Recurring)
+			shares = append(shares, peer.Link.GetShare(now))
 			hasRecentMiss = hasRecentMiss || peer.Link.HasRecentMiss(now)
 		}
 	}
-	if len(totals) < 2 {
+	if len(shares) < 2 {
 		return share, false
 	}
-	slices.Sort(totals)
-	slices.Sort(recurring)
-	median := (len(totals) - 1) / 2
-	return MissShare{totals[median], recurring[median]}, hasRecentMiss
+	getMedian := func(getField func(MissShare) float64) float64 {
+		slices.SortFunc(shares, func(a, b MissShare) int { return cmp.Compare(getField(a), getField(b)) })
+		return getField(shares[(len(shares)-1)/2])
+	}
+	return MissShare{
+		Total: getMedian(func(s MissShare) float64 { return s.Total }), Recurring: getMedian(func(s MissShare) float64 { return s.Recurring }),
+		Ongoing: getMedian(func(s MissShare) float64 { return s.Ongoing }), Recent: getMedian(func(s MissShare) float64 { return s.Recent }),
+	}, hasRecentMiss
 }
 
 // JudgeOutcome updates the node's miss share and each element's MissShare. It is called once per MissInterval. An
 // unfit node's election backoff runs from its last miss.
-func (m *Monitor) JudgeOutcome(now time.Duration, peers []PeerOutcome) (missShare float64, isUnfit bool) {
+func (m *Monitor) JudgeOutcome(now time.Duration, peers []PeerOutcome) (share MissShare, isUnfit bool) {
 	// Followers commit without this node's disk, so its delay counts only while an overload lasts.
 	misses := &m.loopMisses
 	if now < m.overloadMissEnd {
@@ -113,5 +124,5 @@ func (m *Monitor) JudgeOutcome(now time.Duration, peers []PeerOutcome) (missShar
 	case m.outcome.isUnstable && m.outcome.hasRecentMiss:
 		m.Extend(now)
 	}
-	return m.outcome.share.Total, m.outcome.isUnfit
+	return m.outcome.share, m.outcome.isUnfit
 }

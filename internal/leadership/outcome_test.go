@@ -31,10 +31,10 @@ func TestMissMeterCountsOverlappingWaitsOnceAndForgets(t *testing.T) {
 		}
 	}
 	require.Zero(t, meter.GetShare(time.Hour+2*time.Second).Recurring)
-	require.Equal(t, MissShare{Total: 0.06, Recurring: 0.025}, meter.GetShare(time.Hour+3*time.Second))
+	require.Equal(t, MissShare{Total: 0.06, Recurring: 0.025, Ongoing: 0.1, Recent: 0.025}, meter.GetShare(time.Hour+3*time.Second))
 	require.Equal(t, MissShare{Total: 0.02}, meter.GetShare(time.Hour+20*time.Second))
 	meter.ObserveWait(time.Hour+62*time.Second, 140*time.Millisecond, testLatencyTarget)
-	require.Equal(t, MissShare{Total: 0.01}, meter.GetShare(time.Hour+63*time.Second))
+	require.Equal(t, MissShare{Total: 0.01, Ongoing: 1.0 / 60}, meter.GetShare(time.Hour+63*time.Second))
 }
 
 func TestLinkMissesAreAttributedToTheNodeThatTheyHaveInCommon(t *testing.T) {
@@ -55,7 +55,7 @@ func TestLinkMissesAreAttributedToTheNodeThatTheyHaveInCommon(t *testing.T) {
 	} {
 		var peers []PeerOutcome
 		for _, link := range test.links {
-			peers = append(peers, PeerOutcome{Link: link, Health: Health{MissShare: test.reportedShare}, HasReport: true})
+			peers = append(peers, PeerOutcome{Link: link, Health: Health{MissShare: test.reportedShare, OngoingMissShare: test.reportedShare}, HasReport: true})
 		}
 		require.Equal(t, test.expectUnfit, judgeOutcome(now, &MissMeter{}, 0, peers, test.linksCarryOverload).isUnfit, name)
 	}

@@ -28,7 +28,8 @@ func (r *round) missesLess(node ids.Node, health *Health) bool {
 	if r.isLoadSuspected && !r.canTakeLoad(node, health) || r.Self.IsOverloaded && !health.IsMuchFasterThan(r.Self) {
 		return false
 	}
-	return !health.WasOverloaded && !health.IsInElectionBackoff && missRatio*health.MissShare < r.Self.UnfitShare
+	ownShare := MissShare{Recurring: r.Self.UnfitShare, Recent: r.Self.UnfitRecentShare}
+	return !health.WasOverloaded && !health.IsInElectionBackoff && ownShare.isExceeding(missRatio, health.MissShare, health.OngoingMissShare)
 }
 
 // assessLoad sets isLoadSuspected and mustKeepLoad. If most of the possible successors have no headroom, the few others

@@ -64,7 +64,7 @@ type Disk interface {
 type Peers interface {
 	ListSharingPeers() []*peers.Peer
 	EnsurePeer(id ids.Node) *peers.Peer
-	ExchangeMissShares(judge func([]leadership.PeerOutcome) (ownShare float64, isUnfit bool))
+	ExchangeMissShares(judge func([]leadership.PeerOutcome) (ownShare leadership.MissShare, isUnfit bool))
 }
 
 // Groups is implemented by group.Table.

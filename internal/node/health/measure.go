@@ -167,14 +167,15 @@ func (m *Monitor) judgeOutcome() {
 		return
 	}
 	m.outcomeTime = m.Now()
-	m.Peers.ExchangeMissShares(func(outcomes []leadership.PeerOutcome) (float64, bool) {
+	m.Peers.ExchangeMissShares(func(outcomes []leadership.PeerOutcome) (leadership.MissShare, bool) {
 		return m.monitor.JudgeOutcome(m.Now(), outcomes)
 	})
 }
 
+// ObserveLoopDelay takes the lateness of a tick. Ticks can be on time while the clients' sockets wait to be read.
 func (m *Monitor) ObserveLoopDelay(lateness time.Duration) {
 	m.monitor.ObserveLoopDelay(lateness)
-	m.monitor.ObserveLoopWait(m.Now(), lateness, m.Metadata.GetCatalog().Settings.LatencyTarget)
+	m.monitor.ObserveLoopWait(m.Now(), max(lateness, m.Loop.GetInputDelay()), m.Metadata.GetCatalog().Settings.LatencyTarget)
 }
 
 func (m *Monitor) ObserveDiskDelay(duration time.Duration) {

@@ -27,7 +27,7 @@ type Supervisor struct {
 	isDeparting      bool // see scheduleHandovers
 	lastHandoverTime time.Duration
 	confirmations    catalogConfirmations
-	// lastTransferTime is when the last planned transfer began, or 0.
+	// lastTransferTime is when the last planned transfer began or the last leadership ended, or 0.
 	lastTransferTime time.Duration
 	hasLeftAsUnfit   atomic.Bool
 }

@@ -176,6 +176,7 @@ func (s *Supervisor) HandleElection(g *group.Group) {
 
 func (s *Supervisor) HandleStepDown(g *group.Group) {
 	getState(g).heldTransfer = ""
+	s.lastTransferTime = s.Now() // long stalls lose the groups to elections, and their clients must follow too
 	if g.GetElectionCause().Reason == raft.ReasonLostMajority {
 		s.LogSummary.AddEvent("stepped down", raft.ReasonLostMajority, g.ID)
 		s.Health.RecordLeaderFailure()

@@ -161,7 +161,8 @@ func (t *Table) HasLivePeer() bool { return t.livePeerCount > 0 }
 func (t *Table) GetPeerHealth(id ids.Node) leadership.Health {
 	p := t.EnsurePeer(id)
 	health := p.Health
-	health.MissShare = max(p.misses.judgedShare, p.getReportedMissShare(t.Now()))
+	total, ongoing := p.getReportedMissShare(t.Now())
+	health.MissShare, health.OngoingMissShare = max(p.misses.judgedShare.Total, total), max(p.misses.judgedShare.Ongoing, ongoing)
 	health.IsInElectionBackoff = health.IsInElectionBackoff || p.electionBackoff.IsActive(t.Now())
 	// A peer whose heartbeats are late may have become as slow as this node since its last one.
 	if t.Now()-(p.healthExpiry-maxHealthAge) > maxHeadroomReportAge {
