@@ -3,6 +3,8 @@ package coordinator
 import (
 	"sync"
 
+	"github.com/twmb/franz-go/pkg/kerr"
+
 	"pacelog/internal/controller"
 )
 
@@ -83,24 +85,28 @@ func (p *offsetsPartition) listHeldNames(groupID string, deletedTopics map[strin
 }
 
 // resolveOffset returns what the reader gets for a partition that the confirmed catalog lacks. stored is from selectOffsets.
-func (d deletedTopicOffsets) resolveOffset(key topicPartition, stored committedOffset) (_ committedOffset, isServed bool) {
+func (d deletedTopicOffsets) resolveOffset(key topicPartition, stored committedOffset) (_ committedOffset, isServed bool, code int16) {
 	if !d.reader.namesPartitions {
-		return stored, false
+		return stored, false, 0
 	}
 	topic := d.getTopics()[key.topic]
 	if topic == nil || key.partition < 0 || int(key.partition) >= len(topic.Groups) {
-		return stored, false
+		return stored, false, 0
 	}
 	logGroup := topic.Groups[key.partition]
 	if stored.logGroup == 0 && d.catalog.Restore.HasGroup(logGroup) { // from wildcardFallbackKey
 		stored.logGroup = logGroup
 	}
 	if stored.logGroup != logGroup || d.getHeldNames()[key.topic] {
-		return stored, stored.logGroup == logGroup
+		return stored, stored.logGroup == logGroup, 0
 	}
-	if term := d.partition.node.GetGroupView(logGroup).Term; stored.leaderEpoch <= 0 || uint64(stored.leaderEpoch) > term {
+	term := d.partition.node.GetGroupView(logGroup).Term
+	if term == 0 && d.reader.validatesEpoch { // No leader has announced the partition since this node started.
+		return stored, false, kerr.CoordinatorLoadInProgress.Code
+	}
+	if stored.leaderEpoch <= 0 || uint64(stored.leaderEpoch) > term {
 		// The log has no record of a later term, so only in a successor does this epoch end below the offset.
 		stored.leaderEpoch = int32(min(term, topic.Deletion.Term))
 	}
-	return stored, d.reader.validatesEpoch && stored.leaderEpoch > 0
+	return stored, d.reader.validatesEpoch && stored.leaderEpoch > 0, 0
 }

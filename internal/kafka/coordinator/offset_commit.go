@@ -147,7 +147,7 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 		records[index] = encodeOffset(g.id, key, offsets[key])
 	}
 	if transaction != nil {
-		code = g.checkTransactionalCommitter(request)
+		code = g.checkTransactionalCommitter(request, offsets)
 	} else if client.KeepsPositionsInRejoin && g.deferRemovalToHeartbeat(request.MemberID) {
 		code = kerr.IllegalGeneration.Code
 	} else {

@@ -162,7 +162,9 @@ func (p *offsetsPartition) dropStaleOffsets(
 		}
 		isServed := logGroup == offset.logGroup
 		if logGroup == 0 {
-			offsets[key], isServed = deleted.resolveOffset(key, offset)
+			if offsets[key], isServed, code = deleted.resolveOffset(key, offset); code != 0 {
+				return nil, code
+			}
 		}
 		if !isServed {
 			delete(offsets, key)

@@ -115,3 +115,53 @@ func (g *group) listHeldTopics(m *member) []kmsg.ConsumerMemberAssignmentTopic {
 	}
 	return assignment.Topics
 }
+
+// formerMemberPeriod is how long a consumer may still process records after the end of its membership. It is the default
+// of max.poll.interval.ms.
+const formerMemberPeriod = 5 * time.Minute
+
+// mayCommitOldPositionWithoutMember reports whether a transactional commit that names no member, as those of KafkaJS and
+// aiokafka, may hold a position in a deleted topic of the same name. Its sender may be any current or recent member.
+func (g *group) mayCommitOldPositionWithoutMember(offsets map[topicPartition]committedOffset) bool {
+	catalog := g.partition.node.GetCatalog()
+	hasCurrentHolder := map[string]bool{} // by reused name
+	for key, offset := range offsets {
+		topic, releaseMillis := catalog.Topics[key.topic], catalog.GetNameReleaseTime(key.topic)
+		if topic == nil || releaseMillis == 0 {
+			continue
+		}
+		if _, isChecked := hasCurrentHolder[key.topic]; !isChecked {
+			var hasOldHolder bool
+			if hasOldHolder, hasCurrentHolder[key.topic] = g.findHolders(catalog, topic); hasOldHolder {
+				return true
+			}
+		}
+		previous := g.offsets[key]
+		hasReadTopic := hasCurrentHolder[key.topic] || previous.logGroup == offset.logGroup && previous.commitMillis >= releaseMillis
+		if !hasReadTopic && g.protocolType == consumerProtocolType && g.partition.node.GetLatestClusterTime().Sub(g.stateTime) < formerMemberPeriod {
+			return true
+		}
+	}
+	return false
+}
+
+// findHolders reports whether a member holds partitions of a predecessor of topic, and whether one holds those of topic itself.
+func (g *group) findHolders(catalog *controller.Catalog, topic *controller.Topic) (hasOldHolder, hasCurrentHolder bool) {
+	if g.consumers != nil {
+		for id, m := range g.consumers.members {
+			hasOldHolder = hasOldHolder || m.isClassic() && g.mayCommitToDeletedTopic(catalog, id, topic)
+			hasCurrentHolder = hasCurrentHolder || m.Assigned[topic.ID] != nil || m.Revoking[topic.ID] != nil
+		}
+		return hasOldHolder, hasCurrentHolder
+	}
+	for _, m := range g.members {
+		isCurrent := m.checkedGroupEnd > topic.GetFirstPublicationGroup()
+		if isCurrent && hasCurrentHolder {
+			continue // spares the decoding of its assignment
+		}
+		if slices.ContainsFunc(g.listHeldTopics(m), func(held kmsg.ConsumerMemberAssignmentTopic) bool { return held.Topic == topic.Name }) {
+			hasOldHolder, hasCurrentHolder = hasOldHolder || !isCurrent, hasCurrentHolder || isCurrent
+		}
+	}
+	return hasOldHolder, hasCurrentHolder
+}

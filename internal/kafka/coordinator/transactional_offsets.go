@@ -43,11 +43,14 @@ func (c *Coordinator) CommitTransactionalOffsets(ctx context.Context, request *k
 
 // checkTransactionalCommitter fences a producer whose consumer has lost its partitions (KIP-447). A request without a
 // member, as every request below version 3, relies on the producer's epoch alone.
-func (g *group) checkTransactionalCommitter(request *kmsg.OffsetCommitRequest) int16 {
+func (g *group) checkTransactionalCommitter(request *kmsg.OffsetCommitRequest, offsets map[topicPartition]committedOffset) int16 {
 	switch {
 	case g.state == stateDead || g.pendingDeletionCount > 0:
 		return kerr.CoordinatorLoadInProgress.Code
 	case request.Generation < 0 && request.MemberID == "":
+		if g.mayCommitOldPositionWithoutMember(offsets) {
+			return kerr.UnknownMemberID.Code // both libraries would repeat UNKNOWN_TOPIC_OR_PARTITION until it passes
+		}
 		return 0
 	}
 	// A producer does not expect the other two codes. Its member still has its partitions during a rebalance.

@@ -1,0 +1,66 @@
+package kafka
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// commitWithoutMember adds an offset of testTopic to a transaction as KafkaJS and aiokafka do.
+func (h *harness) commitWithoutMember() int16 {
+	request := &kmsg.TxnOffsetCommitRequest{
+		TransactionalID: "pipeline", Group: testGroup, ProducerID: 1, Generation: -1,
+		Topics: []kmsg.TxnOffsetCommitRequestTopic{{Topic: testTopic, Partitions: []kmsg.TxnOffsetCommitRequestTopicPartition{{Offset: 7}}}},
+	}
+	return h.server.coordinator.CommitTransactionalOffsets(h.t.Context(), request, func(string) int16 { return 0 }).Topics[0].Partitions[0].ErrorCode
+}
+
+func TestTransactionWithoutAMemberCommitsNoPositionOfADeletedTopic(t *testing.T) {
+	for _, variant := range []string{"current member", "new coordinator", "member that left before the deletion"} {
+		t.Run(variant, func(t *testing.T) {
+			h := startHarness(t)
+			c := h.newConsumer()
+			c.joinWithTestTopic()
+			requireCode(t, nil, c.commit(3))
+			if variant == "member that left before the deletion" {
+				requireCode(t, nil, c.leave())
+			}
+			h.execute(testTopicDeletion)
+			h.createTopic(testTopic, 1, nil)
+			if variant == "new coordinator" {
+				h.node.electLeader(1)
+			}
+			requireCode(t, kerr.UnknownMemberID, h.commitWithoutMember())
+			requireCode(t, kerr.UnknownMemberID, c.sendHeartbeat())
+			requireCode(t, kerr.UnknownMemberID, h.commitWithoutMember())
+
+			c.joinWithTestTopic()
+			requireCode(t, nil, h.commitWithoutMember())
+		})
+	}
+}
+
+func TestTransactionWithoutAMemberCommitsToARecreatedTopic(t *testing.T) {
+	for _, variant := range []string{"no member ever", "member left long ago", "member left after a commit"} {
+		t.Run(variant, func(t *testing.T) {
+			h := startHarness(t)
+			h.execute(testTopicDeletion)
+			h.createTopic(testTopic, 1, nil)
+			c := h.newConsumer()
+			if variant == "member left long ago" {
+				h.node.clockError.Store(int64(time.Hour))
+			}
+			if variant != "no member ever" {
+				c.joinWithTestTopic()
+				if variant == "member left after a commit" {
+					requireCode(t, nil, c.commit(3))
+				}
+				requireCode(t, nil, c.leave())
+			}
+			h.node.clockError.Store(0)
+			requireCode(t, nil, h.commitWithoutMember())
+		})
+	}
+}
