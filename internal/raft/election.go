@@ -249,8 +249,12 @@ func (g *Group) handlePreVote(from ids.Node, message *Message) {
 		return
 	case e.isVotePending && message.From != g.vote && g.host.Now() < e.voteTime+g.getVoteExtension():
 		return // the sender may not have heard of the election in progress yet
-	case g.role == PreCandidate && message.From > g.self.ID && message.Index == g.GetLastIndex() && e.preVoteCount < 3:
-		return // of two simultaneous, equal candidates only one proceeds
+	case g.role == PreCandidate && message.From > g.self.ID && message.Index == g.GetLastIndex():
+		// Of two simultaneous, equal candidates only this one proceeds. If the other does not seem to hear it, the other may
+		// proceed too. This one never withdraws: both could, each time that their requests cross on a slow link.
+		if e.preVoteCount < 3 {
+			return
+		}
 	case g.role != Candidate:
 		// The candidate's request follows the first half of the election's writes.
 		g.role, e.deadline = Follower, max(e.deadline, g.host.Now()+2*rankInterval+g.getVoteWriteTime()/2)
