@@ -34,9 +34,11 @@ func isOnCriticalPath(remainingBytes, nodeRemainingBytes int64) bool {
 	return remainingBytes > maxChunkBytes && remainingBytes > nodeRemainingBytes/8
 }
 
-func (p priority) isBefore(other priority) bool {
-	return cmp.Or(cmp.Compare(p.tier, other.tier), cmp.Compare(p.agedBytes, other.agedBytes)) < 0
+func (p priority) compare(other priority) int {
+	return cmp.Or(cmp.Compare(p.tier, other.tier), cmp.Compare(p.agedBytes, other.agedBytes))
 }
+
+func (p priority) isBefore(other priority) bool { return p.compare(other) < 0 }
 
 const (
 	// maxStreamCount large gaps transfer at once. Fewer leave slow or distant sources idle, and make the others send in bursts.

@@ -38,6 +38,7 @@ type backfill struct {
 	addedTime     time.Duration
 	refreshTime   time.Duration // of the next refresh
 	priority      priority
+	bytesAhead    int64          // see rankBackfills
 	meter         load.RateMeter // of receivedBytes
 	receivedBytes int64
 
@@ -66,6 +67,7 @@ type receiver struct {
 	backfills        []*backfill
 	backfillsByGroup map[ids.Group]*backfill // the first parts
 	running          []*backfill             // those with a stream, least recently requested first
+	ranking          ranking
 	sourceSpeeds     map[ids.Node]*sourceSpeed
 	retrialCount     int // of slow sources, in this catch-up
 	splitRetryCount  int // likewise; see splitRetryDelay
@@ -99,6 +101,11 @@ func newReceiver(shared *environment, receiveWindow *window) *receiver {
 }
 
 func (b *backfill) hasGap() bool { return b.gap.Start < b.gap.End }
+
+// isWaiting reports that b needs only a stream and disk space.
+func (b *backfill) isWaiting(now time.Duration) bool {
+	return b.stream == nil && b.hasGap() && b.hasPlan && now >= b.retryTime
+}
 
 // getRemainingBytes assumes that later gaps have the planned gap's size per offset.
 func (b *backfill) getRemainingBytes() int64 {
@@ -156,6 +163,7 @@ func (r *receiver) handleTick(now time.Duration) {
 			r.refreshBackfill(b)
 		}
 	}
+	r.rankBackfills()
 	r.startStreams()
 	r.splitLargestGap()
 }
@@ -324,6 +332,7 @@ func (r *receiver) startStreams() {
 		r.refreshBackfill(b)
 		if b.hasGap() && b.hasPlan && r.hasDiskSpace(b) {
 			r.openStream(b)
+			r.ranking.startCount++
 		}
 	}
 	r.sendRequests()
@@ -336,9 +345,9 @@ func (r *receiver) selectWaitingBackfill() (selected *backfill) {
 		running[b.disk] = append(running[b.disk], b.priority)
 	}
 	var refused *backfill // its disk has no stream for its tier, and so none for a less important one
-	for _, b := range r.backfills {
+	for _, b := range r.listStartCandidates() {
 		switch {
-		case b.stream != nil || !b.hasGap() || !b.hasPlan || now < b.retryTime:
+		case !b.isWaiting(now):
 		case selected != nil && !b.priority.isBefore(selected.priority):
 		case refused != nil && b.disk == refused.disk && b.priority.tier >= refused.priority.tier:
 		case !canStartStream(b.priority, running[b.disk]):

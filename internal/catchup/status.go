@@ -49,12 +49,7 @@ func (e *Engine) GetProgress(group ids.Group) *Progress {
 		return progress
 	}
 	// A queued gap finishes after the gaps that are ahead of it.
-	queuedBytes := progress.RemainingBytes
-	for _, other := range e.receiver.backfills {
-		if other.priority.isBefore(b.priority) {
-			queuedBytes += other.getRemainingBytes()
-		}
-	}
+	queuedBytes := progress.RemainingBytes + e.receiver.getBytesAhead(b)
 	progress.EstimatedSeconds = estimateSeconds(queuedBytes, e.receiver.meter.PerSecond)
 	return progress
 }
