@@ -11,6 +11,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
+	"pacelog/internal/retry"
 	"pacelog/internal/version"
 )
 
@@ -99,12 +100,20 @@ func newClusterStatusCommand() *cobra.Command {
 	return command
 }
 
+// statusDelayPerGroup slows the polling of a large cluster, because every node visits all its replicas for each status.
+const statusDelayPerGroup = 100 * time.Microsecond
+
 func (s *session) waitUntilHealthy(timeout time.Duration, minNodeCount int) (healthyStatus *api.Status, err error) {
+	var pollDelay time.Duration
 	err = s.waitUntil(timeout, func() (string, error) {
+		if pollDelay >= pollInterval && !retry.Sleep(s.ctx, min(pollDelay, timeout)) {
+			return "", s.ctx.Err()
+		}
 		status, err := s.client.GetStatus(s.ctx)
-		switch {
-		case err != nil:
+		if err != nil {
 			return "", err
+		}
+		switch pollDelay = time.Duration(status.GroupCount) * statusDelayPerGroup; {
 		case !status.IsHealthy:
 			return status.Problems[0].Message, nil
 		case len(status.Nodes) < minNodeCount:

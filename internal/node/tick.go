@@ -23,6 +23,7 @@ func (n *Node) tick() {
 	n.reads.TickReads()
 	n.transactions.TickTransactions()
 	if !n.process.IsVisitDue(len(n.groups.ListActiveGroups())) {
+		n.flusher.StartSyncs() // or rare visits would bound the syncs per second
 		return
 	}
 	n.activity.ActivateReplicas()

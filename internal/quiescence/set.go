@@ -28,17 +28,25 @@ type Digests [BucketCount]uint64
 // Set is one node's end of the quiescent groups that one of two nodes leads. Members may join and leave on several threads.
 // All other changes need exclusive access.
 type Set struct {
-	memberCount atomic.Int32
-	buckets     atomic.Pointer[buckets] // nil until the first member joins
+	buckets atomic.Pointer[buckets] // nil until the first member joins
 }
 
 type buckets struct {
+	memberCount  atomic.Int32
 	digests      [BucketCount]atomic.Uint64
 	contactTimes [BucketCount]time.Duration
 }
 
 // GetMemberCount returns the size of the set.
-func (s *Set) GetMemberCount() int { return int(s.memberCount.Load()) }
+func (s *Set) GetMemberCount() int {
+	if b := s.buckets.Load(); b != nil {
+		return int(b.memberCount.Load())
+	}
+	return 0
+}
+
+// DetachMembers empties the set in constant time. The members stay joined until they leave, but get no further contact.
+func (s *Set) DetachMembers() { s.buckets.Store(nil) }
 
 // GetDigests returns zero for a bucket without members.
 func (s *Set) GetDigests() (digests Digests) {
@@ -102,7 +110,7 @@ func (s *State) computeHash() uint64 {
 
 // Member is the entry of one leader and one follower in a Set. The zero value is in none.
 type Member struct {
-	set      *Set
+	buckets  *buckets
 	hash     uint64
 	bucket   int
 	joinTime time.Duration
@@ -115,8 +123,8 @@ func (m *Member) Join(set *Set, state State, now time.Duration) {
 	}
 	// Fibonacci hashing, because placement gives a node groups with evenly spaced IDs.
 	bucket, _ := bits.Mul64(state[0]*0x9e3779b97f4a7c15, BucketCount)
-	*m = Member{set: set, bucket: int(bucket), joinTime: now}
-	set.memberCount.Add(1)
+	*m = Member{buckets: set.buckets.Load(), bucket: int(bucket), joinTime: now}
+	m.buckets.memberCount.Add(1)
 	m.Update(state)
 }
 
@@ -124,27 +132,29 @@ func (m *Member) Join(set *Set, state State, now time.Duration) {
 func (m *Member) Update(state State) { m.setHash(state.computeHash()) }
 
 func (m *Member) setHash(hash uint64) {
-	m.set.buckets.Load().digests[m.bucket].Add(hash - m.hash)
+	m.buckets.digests[m.bucket].Add(hash - m.hash)
 	m.hash = hash
 }
 
 // Leave requires a member that is in a set.
 func (m *Member) Leave() {
 	m.setHash(0)
-	m.set.memberCount.Add(-1)
+	m.buckets.memberCount.Add(-1)
 	*m = Member{}
 }
 
 // IsJoined reports whether the member is in any set.
-func (m *Member) IsJoined() bool { return m.set != nil }
+func (m *Member) IsJoined() bool { return m.buckets != nil }
 
 // IsIn reports whether the member is in one of the buckets of set that mask selects.
-func (m *Member) IsIn(set *Set, mask Mask) bool { return m.set == set && mask>>m.bucket&1 != 0 }
+func (m *Member) IsIn(set *Set, mask Mask) bool {
+	return m.IsJoined() && m.buckets == set.buckets.Load() && mask>>m.bucket&1 != 0
+}
 
 // GetContactTime returns the latest RecordContact that covers the member, or 0.
 func (m *Member) GetContactTime() time.Duration {
-	if m.set != nil {
-		if contactTime := m.set.buckets.Load().contactTimes[m.bucket]; contactTime > m.joinTime {
+	if m.buckets != nil {
+		if contactTime := m.buckets.contactTimes[m.bucket]; contactTime > m.joinTime {
 			return contactTime
 		}
 	}
@@ -153,7 +163,7 @@ func (m *Member) GetContactTime() time.Duration {
 
 // AddTo adds the hash of state to digests if the member is in set. It recomputes what GetDigests maintains.
 func (m *Member) AddTo(digests *Digests, set *Set, state State) {
-	if m.set == set {
+	if m.IsIn(set, AllBuckets) {
 		digests[m.bucket] += state.computeHash()
 	}
 }

@@ -7,7 +7,8 @@ import (
 	"pacelog/internal/quiescence"
 )
 
-// A group is quiescent while every live follower holds the leader's whole log and knows that it is committed. Its leader then
+// A group is quiescent while every live follower has acknowledged the leader's last entry and knows that it is committed. A follower
+// may still have gaps, which need nothing from consensus, and reports when they are filled. The leader
 // sends one MessageQuiesce in place of all further heartbeats. Both ends enter their state in a quiescence.Set of their Link.
 // The hosts compare those sets once per HeartbeatInterval, and a match counts as a heartbeat and its reply.
 //
@@ -44,7 +45,7 @@ func (g *Group) tryQuiesce(now time.Duration) bool {
 		return false
 	}
 	for _, f := range l.followers {
-		isCaughtUp := f.isReplicating && f.status.IsComplete && f.heldIndex >= g.commit && f.matchIndex == g.commit &&
+		isCaughtUp := f.isReplicating && (!f.status.IsComplete || f.heldIndex >= g.commit) && f.matchIndex == g.commit &&
 			now-f.lastSend >= commitDelay && now-f.lastHeard < f.link.GetHeartbeatTimeout()
 		if !f.isSelf && (f.connection != f.link.Connection || f.isAlive() && !isCaughtUp || !f.isAlive() && f.isReplicating) {
 			return false
@@ -102,7 +103,9 @@ func (g *Group) leaveAsLeader() {
 			f.lastHeard = now // as tickReplication does for a follower that is down
 			continue
 		}
-		f.lastHeard = f.getLastHeard()
+		if f.lastHeard = f.getLastHeard(); !f.status.IsComplete {
+			f.lastFallOut = now // likewise
+		}
 		f.quiescent.Leave()
 	}
 }
@@ -111,7 +114,7 @@ func (g *Group) leaveAsLeader() {
 func (g *Group) updateQuiescentFollower(f *follower, message *Message, previous Status) {
 	switch {
 	case !g.leader.isQuiescent:
-	case !f.quiescent.IsJoined() || !f.status.IsComplete || message.IsRejected:
+	case !f.quiescent.IsJoined() || f.status.IsComplete != previous.IsComplete || message.IsRejected:
 		g.EndQuiescence()
 	case f.status != previous:
 		g.host.MarkDirty()

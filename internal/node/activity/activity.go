@@ -19,6 +19,8 @@ const (
 	activationWindow   = 1024
 	minActivationCount = 32
 	maxActivationCount = 512
+	// minUrgentRate, per second, bounds the time until the last election starts, however slow the ticks are.
+	minUrgentRate = 2500
 )
 
 // Scheduler moves replicas into and out of the active set.
@@ -75,7 +77,8 @@ func (s *Scheduler) ActivateReplicas() {
 	if s.hasBacklog {
 		roomCount = (activationWindow + s.baseCount - activeCount) / 4
 	}
-	s.hasBacklog = s.Groups.ActivateQueuedGroups(min(max(roomCount, minActivationCount), maxActivationCount))
+	minUrgentCount := min(int(minUrgentRate*(s.Now()-s.visitTime).Seconds()), maxImmediateElectionCount)
+	s.hasBacklog = s.Groups.ActivateQueuedGroups(min(max(roomCount, minActivationCount), maxActivationCount), minUrgentCount)
 	s.Groups.ExpireTimers(maxActivationCount / 2)
 }
 

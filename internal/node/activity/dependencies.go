@@ -51,13 +51,14 @@ type Peers interface {
 
 // Groups is implemented by group.Table.
 type Groups interface {
-	ActivateQueuedGroups(maxCount int) (hasMore bool)
+	ActivateQueuedGroups(maxCount, minUrgentCount int) (hasMore bool)
 	DeactivateGroups(getDeadline func(*group.Group) (time.Duration, group.IdleTotals))
 	ExpireTimers(maxPinCount int)
 	GetIdleTotals() group.IdleTotals
 	ListActiveGroups() []*group.Group
 	ListGroups() []*group.Group
 	QueueActivation(g *group.Group)
+	QueueUrgentActivation(g *group.Group)
 }
 
 // Flusher is implemented by flush.Flusher.

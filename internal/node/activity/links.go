@@ -46,8 +46,10 @@ func (s *Scheduler) observeLink(p *peers.Peer) {
 	if s.Now()-state.followedCheckTime > link.GetHeartbeatTimeout() && link.FollowedGroups.GetMemberCount() > 0 {
 		link.RequestDelayProbe() // Link.QueueDelay needs an outstanding request
 	}
-	s.expireSet(link, &link.LedGroups, &state.ledCheckTime)
-	s.expireSet(link, &link.FollowedGroups, &state.followedCheckTime)
+	if link.IsAlive { // otherwise no member is quiescent, and queueLinkUsers has taken them all
+		s.expireSet(link, &link.LedGroups, &state.ledCheckTime)
+		s.expireSet(link, &link.FollowedGroups, &state.followedCheckTime)
+	}
 }
 
 // queueLinkUsers takes followers first, because their groups may need a leader, and among them those with recent appends.
@@ -61,15 +63,16 @@ func (s *Scheduler) queueLinkUsers(link *raft.Link) {
 		case g.ByteRate.PerSecond == 0:
 			unused = append(unused, g)
 		default:
-			s.Groups.QueueActivation(g)
+			s.Groups.QueueUrgentActivation(g)
 		}
 	}
-	if len(unused) <= maxImmediateElectionCount {
-		for _, g := range unused {
+	for _, g := range unused {
+		if len(unused) <= maxImmediateElectionCount {
 			g.Activate()
 		}
+		s.Groups.QueueUrgentActivation(g)
 	}
-	for _, g := range append(unused, leaders...) {
+	for _, g := range leaders {
 		s.Groups.QueueActivation(g)
 	}
 }

@@ -11,6 +11,10 @@ const (
 	// maxReleasingCount bounds the replicas that have left the bypass and still sync its batches. The others go on meanwhile,
 	// so that the WAL leaves the disk to those syncs.
 	maxReleasingCount = 128
+	// Once maxQuietBypassCount replicas bypass the WAL, only those with minBypassRate, in bytes per second, join them. The sync
+	// that ends a bypass costs a quiet replica more than it has saved, and thousands of those would delay the end by minutes.
+	maxQuietBypassCount = 1024
+	minBypassRate       = 8 << 10
 	// minBypassTime lets the backfill reach its rate, because a complete replica cannot return to the bypass.
 	minBypassTime = 2 * time.Second
 	// Filled replicas leave from releaseLeadTime before the end of a backfill that does not wait for its disk. Their syncs
@@ -30,6 +34,7 @@ type releasePlan struct {
 	// hasRoomForAll means that the WAL may take all live records, and so those of replicas with gaps.
 	hasRoomForAll  bool
 	releasingCount int
+	bypassingCount int
 }
 
 func (c *Coordinator) planRelease(groups []*group.Group, movingBytes int64) (plan releasePlan) {
@@ -40,6 +45,8 @@ func (c *Coordinator) planRelease(groups []*group.Group, movingBytes int64) (pla
 			if g.HasSkippedBatches() {
 				plan.releasingCount++
 			}
+		} else {
+			plan.bypassingCount++
 		}
 	}
 	walRate := -1.0
@@ -61,7 +68,11 @@ func (c *Coordinator) planRelease(groups []*group.Group, movingBytes int64) (pla
 func (p *releasePlan) shouldBypass(g *group.Group, isAllowed bool) bool {
 	isNeeded := isAllowed && !p.hasRoomForAll
 	if !g.IsBypassingWAL() {
-		return isNeeded
+		if !isNeeded || p.bypassingCount >= maxQuietBypassCount && g.ByteRate.PerSecond < minBypassRate {
+			return false
+		}
+		p.bypassingCount++
+		return true
 	}
 	if isNeeded && (len(g.GetGaps()) > 0 || g.ByteRate.PerSecond > p.spareRate) || p.releasingCount >= maxReleasingCount {
 		return true

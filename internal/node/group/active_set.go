@@ -46,6 +46,7 @@ func (t *IdleTotals) Add(other IdleTotals, sign int) {
 type activity struct {
 	isIdle     bool
 	isQueued   bool // in activeSet.queue
+	isUrgent   bool // in activeSet.urgentQueue
 	hasRate    bool // in activeSet.ratedGroups
 	timerIndex int  // in shardActivity.timers, while it is idle
 	// changeTick is the tick count at the last Activate, and activationTick also at the last expiry of its timer.
@@ -75,6 +76,7 @@ type shardActivity struct {
 type activeSet struct {
 	groups      []*Group // of all shards
 	queue       []*Group // see QueueActivation
+	urgentQueue []*Group
 	ratedGroups []*Group // see SampleRates
 	sampleTime  time.Duration
 	oldestPin   walwriter.Pin // see GetOldestIdlePin
@@ -134,32 +136,6 @@ func (t *Table) GetIdleTotals() (totals IdleTotals) {
 
 // GetCountedTotals returns an idle replica's part of GetIdleTotals.
 func (g *Group) GetCountedTotals() IdleTotals { return g.activity.totals }
-
-// QueueActivation is Activate for an event that concerns many replicas, whose work would delay the others if it came at once.
-func (t *Table) QueueActivation(g *Group) {
-	if !g.activity.isIdle {
-		g.Activate()
-	} else if !g.activity.isQueued {
-		g.activity.isQueued, t.active.queue = true, append(t.active.queue, g)
-		t.NoteActivity()
-	}
-}
-
-// HasQueuedActivation reports that ActivateQueuedGroups has yet to reach the replica.
-func (g *Group) HasQueuedActivation() bool { return g.activity.isQueued }
-
-// ActivateQueuedGroups activates up to maxCount replicas, in the order of QueueActivation.
-func (t *Table) ActivateQueuedGroups(maxCount int) (hasMore bool) {
-	queue := t.active.queue
-	count := min(maxCount, len(queue))
-	for _, g := range queue[:count] {
-		g.activity.isQueued = false
-		g.Activate()
-	}
-	clear(queue[:count])
-	t.active.queue = queue[count:]
-	return count < len(queue)
-}
 
 // ExpireTimers activates the replicas whose deadline or sweep has come, and up to maxPinCount of those that keep more of the WAL
 // than its target.

@@ -13,7 +13,11 @@ import (
 )
 
 // leaderContactTimeout is how long after the start a replica waits for the first message of a leader that has announced itself.
-const leaderContactTimeout = 5 * time.Second
+// Each replica of the node adds leaderContactInterval, because the leaders are activated in turn.
+const (
+	leaderContactTimeout  = 5 * time.Second
+	leaderContactInterval = time.Millisecond
+)
 
 // The methods of replica.Host may run on the thread of the replica's shard. They change the node only through the Shard.
 
@@ -33,7 +37,8 @@ func (g *Group) GetLink(node ids.Node) *raft.Link {
 
 func (g *Group) GetElectionPriority() raft.ElectionPriority {
 	// After a restart, the pre-votes of all replicas would activate every idle replica of the peers at once.
-	if !g.HasHadLeader() && g.Now()-g.table.GetStartTime() < leaderContactTimeout && g.table.Routes.HasLiveRemoteLeader(g.ID) {
+	timeout := leaderContactTimeout + time.Duration(len(g.table.groups))*leaderContactInterval
+	if !g.HasHadLeader() && g.Now()-g.table.GetStartTime() < timeout && g.table.Routes.HasLiveRemoteLeader(g.ID) {
 		return raft.Ineligible
 	}
 	return g.table.Health.GetElectionPriority()

@@ -14,7 +14,8 @@ const idleSampleCount = 256
 // GetIdleDeadline implements activity.Component.
 func (s *Supervisor) GetIdleDeadline(g *group.Group) time.Duration {
 	state := getState(g)
-	if g.LedTerm != 0 && (state.isLeaving || state.attempt.isOpen || state.commitProgress.WasLastCommitSlow() || !s.isPlaced(g)) {
+	if g.LedTerm != 0 && (state.isLeaving || state.attempt.isOpen || state.commitProgress.WasLastCommitSlow() ||
+		!getChangeSlot(g).isWaiting && !s.isPlaced(g)) {
 		return 0
 	}
 	return raft.NoDeadline

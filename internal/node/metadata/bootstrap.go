@@ -195,6 +195,9 @@ func (s *Service) NotifyInitialVoters(g *group.Group) {
 		g.GetLeader() != ids.NoNode {
 		return
 	}
+	if g.GetTerm() > 0 && !g.IsIsolated() {
+		return // no vote is missing so far, and thousands of groups can be between leaders
+	}
 	for _, voter := range g.Placement.InitialVoters {
 		if s.Peers.EnsurePeer(voter.Node).Link.IsAlive {
 			s.Calls.StartCall(voter.Node, transport.Control, methodBootstrapGroup,

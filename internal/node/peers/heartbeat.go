@@ -179,6 +179,9 @@ func (t *Table) acceptBoot(p *Peer, received handshake, boots []datadir.Boot) bo
 	p.maxClusterVersion, p.refusedBootID = received.MaxClusterVersion, 0
 	p.Link.Incarnation = description.Incarnation
 	p.Link.Session++
+	// No group is quiescent with a restarted peer. They are activated in turn, where a comparison would activate all at once.
+	p.Link.LedGroups.DetachMembers()
+	p.Link.FollowedGroups.DetachMembers()
 	var walMount process.Mount
 	if len(received.Mounts) > 0 {
 		walMount = received.Mounts[0]

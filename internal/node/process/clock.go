@@ -14,6 +14,10 @@ const (
 	idleVisitInterval = 300 * time.Millisecond
 	// A visit of replicasPerTick active replicas takes a quarter of a tick. With more of them, visits are rarer in proportion.
 	replicasPerTick = 2500
+	// That depends on the processor and on the replicas' work. A visit of at least minTimedVisitCount replicas is therefore also
+	// followed by a pause of visitPauseFactor times its duration, or each message would wait for a visit.
+	minTimedVisitCount = 512
+	visitPauseFactor   = 2
 	// PauseThreshold is the lateness of a tick from which the process counts as having been paused.
 	PauseThreshold = 150 * time.Millisecond
 )
@@ -79,13 +83,20 @@ func (c *Context) BeginTick(isActive bool) (lateness time.Duration) {
 // IsVisitDue reports whether this tick visits the groups. Such a tick ends with EndVisit.
 func (c *Context) IsVisitDue(activeCount int) bool {
 	tickCount := c.tickCount - c.visitedCount
-	return time.Duration(tickCount)*TickInterval >= idleVisitInterval || !c.isIdle && uint64(activeCount) <= max(tickCount, 1)*replicasPerTick
+	c.visitStartTime, c.isVisitTimed = c.Loop.Now(), activeCount >= minTimedVisitCount
+	return time.Duration(tickCount)*TickInterval >= idleVisitInterval ||
+		!c.isIdle && uint64(activeCount) <= max(tickCount, 1)*replicasPerTick && (!c.isVisitTimed || c.visitStartTime >= c.visitPauseEnd)
 }
 
 // GetVisitedTickCount returns the tick count at the last EndVisit.
 func (c *Context) GetVisitedTickCount() uint64 { return c.visitedCount }
 
-func (c *Context) EndVisit() { c.visitedCount = c.tickCount }
+func (c *Context) EndVisit() {
+	if c.visitedCount, c.visitPauseEnd = c.tickCount, 0; c.isVisitTimed {
+		now := c.Loop.Now()
+		c.visitPauseEnd = now + visitPauseFactor*(now-c.visitStartTime)
+	}
+}
 
 // ClearCachedTime ends a batch of tasks.
 func (c *Context) ClearCachedTime() { c.cachedNow, c.cachedWallTime = 0, time.Time{} }

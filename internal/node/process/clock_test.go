@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/loop"
 	"pacelog/internal/node/componenttest"
 )
 
@@ -31,4 +32,28 @@ func TestPeriodicWorkKeepsItsRateOnAnIdleNode(t *testing.T) {
 		require.Equal(t, 60, dueCount)
 	}
 	require.Less(t, visitCounts[false], visitCounts[true]/5)
+}
+
+// busyLoop adds the time that a task has spent to its clock.
+type busyLoop struct {
+	loop.Loop
+	busyTime time.Duration
+}
+
+func (l *busyLoop) Now() time.Duration { return l.Loop.Now() + l.busyTime }
+
+func TestSlowVisitsLeaveMostOfTheLoopToOtherWork(t *testing.T) {
+	f := componenttest.NewFixture(t)
+	c, busy := f.Context, &busyLoop{Loop: f.Context.Loop}
+	c.Loop = busy
+	tick := func() {
+		if c.BeginTick(true); c.IsVisitDue(2000) {
+			busy.busyTime += 60 * time.Millisecond
+			c.EndVisit()
+		}
+	}
+	c.StartTicker(tick)
+	c.Loop.Post(tick)
+	f.RunFor(10 * time.Second)
+	require.InDelta(t, 0.3, busy.busyTime.Seconds()/c.Now().Seconds(), 0.04)
 }

@@ -33,11 +33,13 @@ type Context struct {
 	tickDeadline time.Duration
 	timerID      uint64 // a timer with another ID has been replaced
 	// tickCount counts TickIntervals. visitedCount is its value at the last visit of the groups.
-	tickCount    uint64
-	visitedCount uint64
-	lastActivity time.Duration
-	isIdle       bool
-	onTick       func()
+	tickCount                     uint64
+	visitedCount                  uint64
+	visitStartTime, visitPauseEnd time.Duration
+	isVisitTimed                  bool
+	lastActivity                  time.Duration
+	isIdle                        bool
+	onTick                        func()
 }
 
 // Arrivals counts appends that have arrived.

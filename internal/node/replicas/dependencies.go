@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/node/compactor"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/leaders"
 	"pacelog/internal/node/rollback"
 	"pacelog/internal/node/walwriter"
 	"pacelog/internal/raft"
@@ -219,6 +220,8 @@ type Retention interface {
 
 // Leaders is implemented by leaders.Supervisor.
 type Leaders interface {
+	AdmitMembershipChange(w *leaders.ChangeWindow, g *group.Group) bool
+	TickMembershipChanges(w *leaders.ChangeWindow)
 	AdvanceMembership(g *group.Group)
 	HandleElection(g *group.Group)
 	HandleStepDown(g *group.Group)

@@ -5,6 +5,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/attachment"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/leaders"
 	"pacelog/internal/node/process"
 	"pacelog/internal/raft"
 )
@@ -13,6 +14,8 @@ import (
 type Driver struct {
 	*process.Context
 	Dependencies
+
+	membershipChanges leaders.ChangeWindow
 
 	removalSequence   uint64 // the WAL write with the latest removal
 	placedCount       int    // groups whose voters should include this node

@@ -118,6 +118,7 @@ func (d *Driver) scanStores() {
 
 // TickMaintenance starts the background work of each replica that is due.
 func (d *Driver) TickMaintenance() {
+	d.Leaders.TickMembershipChanges(&d.membershipChanges)
 	for _, g := range d.Groups.ListActiveGroups() {
 		if d.IsDue(maintenanceInterval, uint64(g.ID)) {
 			d.Metadata.NotifyInitialVoters(g)
@@ -140,7 +141,9 @@ func (d *Driver) maintainGroup(g *group.Group) {
 	d.Retention.ProtectUnconfirmedTimes(g)
 	if g.CanPropose() && g.IsEstablishedLeader() && g.Placement != nil && g.Config != nil &&
 		d.Metadata.IsCatalogCurrent() {
-		d.Leaders.AdvanceMembership(g)
+		if d.Leaders.AdmitMembershipChange(&d.membershipChanges, g) {
+			d.Leaders.AdvanceMembership(g)
+		}
 		d.Retention.ProposeDecisions(g)
 		d.Metadata.ReplaceForgottenGroupCount(g)
 	}

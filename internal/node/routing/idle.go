@@ -23,5 +23,13 @@ func (t *Table) GetIdleDeadline(g *group.Group) time.Duration {
 		!slices.Equal(entry.View.InStep, t.listInStepNodes(buffer[:0], g, entry)) {
 		return 0
 	}
-	return g.GetInStepExpiry()
+	deadline := g.GetInStepExpiry()
+	if remaining := inheritedInStepAge - g.GetLeaderAge(); remaining > 0 {
+		g.VisitProgress(func(progress raft.Progress) {
+			if progress.IsAlive && !progress.WasInStep {
+				deadline = min(deadline, t.Now()+remaining-1)
+			}
+		})
+	}
+	return deadline
 }
