@@ -21,6 +21,7 @@ func NewCatalog() *Catalog {
 		SettingOverrides: map[string]string{}, NextGroup: ids.MetadataGroup + 1, ClusterVersion: version.OldestCluster,
 		topicsByID: map[[16]byte]*Topic{}, users: map[string]string{}, exactACLs: map[string][]ACL{},
 		quotas: map[QuotaEntity]map[Direction]float64{}, revokedOwners: map[uint64]bool{}, processes: map[ids.Node]Process{},
+		totals: newTotals(),
 	}
 	if err := parseOptions(clusterOptions, "cluster", nil, &catalog.Settings); err != nil {
 		panic(err)
@@ -65,6 +66,7 @@ func (c *Catalog) copyMaps(kind string) {
 		c.Topics, c.topicsByID = maps.Clone(c.Topics), maps.Clone(c.topicsByID)
 	case kindGroup, kindVoters, kindRecovery:
 		c.Groups = maps.Clone(c.Groups)
+		c.totals.copyMaps()
 	case kindUser:
 		c.users = maps.Clone(c.users)
 		c.UserVersion++
@@ -128,6 +130,7 @@ func (c *Catalog) applyRecord(kind, name string, value []byte, other *Catalog) e
 func (c *Catalog) applyTopic(name string, value []byte) error {
 	if previous := c.Topics[name]; previous != nil {
 		delete(c.Topics, name)
+		c.totals.addTopic(previous, -1)
 		if c.topicsByID[previous.ID] == previous {
 			delete(c.topicsByID, previous.ID)
 		}
@@ -140,6 +143,7 @@ func (c *Catalog) applyTopic(name string, value []byte) error {
 	if c.Topics[name] = topic; !topic.IsHidden() {
 		c.topicsByID[topic.ID] = topic
 	}
+	c.totals.addTopic(topic, 1)
 	c.renameGroups(topic)
 	return err
 }
@@ -150,6 +154,7 @@ func (c *Catalog) applyGroup(kind, name string, value []byte) error {
 		return err
 	}
 	id := ids.Group(number)
+	c.totals.addGroup(c.Groups[id], -1)
 	switch {
 	case kind == kindGroup && value == nil:
 		delete(c.Groups, id)
@@ -166,6 +171,7 @@ func (c *Catalog) applyGroup(kind, name string, value []byte) error {
 		moved.Voters, moved.Offloads, err = decodeVoters(value)
 		c.Groups[id] = &moved
 	}
+	c.totals.addGroup(c.Groups[id], 1)
 	return err
 }
 

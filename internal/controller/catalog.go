@@ -3,6 +3,7 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -173,6 +174,7 @@ type Catalog struct {
 	ResetGeneration uint64
 
 	changeLog  changeLog
+	totals     totals
 	topicsByID map[[16]byte]*Topic
 	processes  map[ids.Node]Process
 	// skippedGroups may have been assigned by records that a recovery of the metadata group lost.
@@ -202,6 +204,17 @@ func (c *Catalog) IsDeleted(id ids.Group) bool {
 
 // GetTopicByID returns nil if no topic has id, or only a hidden one.
 func (c *Catalog) GetTopicByID(id [16]byte) *Topic { return c.topicsByID[id] }
+
+// listTopics returns the topics that isSelected accepts, by name. It sorts no others.
+func (c *Catalog) listTopics(isSelected func(*Topic) bool) (topics []*Topic) {
+	for _, topic := range c.Topics {
+		if isSelected(topic) {
+			topics = append(topics, topic)
+		}
+	}
+	slices.SortFunc(topics, func(a, b *Topic) int { return cmp.Compare(a.Name, b.Name) })
+	return topics
+}
 
 // GetNodeIDs returns the IDs of all nodes, decommissioned ones included, in ascending order.
 func (c *Catalog) GetNodeIDs() []ids.Node { return slices.Sorted(maps.Keys(c.Nodes)) }

@@ -75,11 +75,7 @@ func (c *Catalog) IsHiddenGroup(id ids.Group) bool {
 
 // ListDeletedTopics returns the topics that can be undeleted, in the order of their deletions.
 func (c *Catalog) ListDeletedTopics() (topics []*Topic) {
-	for _, name := range slices.Sorted(maps.Keys(c.Topics)) {
-		if topic := c.Topics[name]; topic.Deletion != nil {
-			topics = append(topics, topic)
-		}
-	}
+	topics = c.listTopics(func(topic *Topic) bool { return topic.Deletion != nil })
 	slices.SortFunc(topics, func(a, b *Topic) int {
 		return cmp.Or(cmp.Compare(a.Deletion.DeletedMillis, b.Deletion.DeletedMillis), cmp.Compare(a.Groups[0], b.Groups[0]))
 	})

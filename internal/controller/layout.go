@@ -35,6 +35,7 @@ type server struct {
 	// isEligible means that the node keeps its replicas: it is neither leaving nor dead for too long.
 	isEligible     bool
 	groups         []*placedGroup // data groups only
+	unlistedCount  int            // replicas of the groups that the layout omits; see newTopicLayout
 	topicLoads     map[string]int // len(groups) by topic
 	incomingBytes  int64          // getMoveBytes of the moves to this node that have not finished
 	offloadedCount int            // offloads from this node, less those to it
@@ -42,7 +43,7 @@ type server struct {
 }
 
 // getReplicaCount returns the load that balancing by count sees.
-func (s *server) getReplicaCount() int { return len(s.groups) + s.offloadedCount }
+func (s *server) getReplicaCount() int { return len(s.groups) + s.unlistedCount + s.offloadedCount }
 
 // isBalancingTarget reports whether s may receive a replica that need not move. One that it stored on an empty mount
 // point would be hidden when its volume returns.
@@ -82,6 +83,13 @@ func newAllAliveView() View {
 }
 
 func newLayout(catalog *Catalog, view View) *layout {
+	l := newEmptyLayout(catalog, view)
+	l.listGroups(view, catalog.GetGroupIDs())
+	return l
+}
+
+// newEmptyLayout returns a layout with the servers, and without groups.
+func newEmptyLayout(catalog *Catalog, view View) *layout {
 	l := &layout{catalog: catalog, generation: view.Generation, servers: map[ids.Node]*server{}, rackSizes: rackSizes{}, stayingRackSizes: rackSizes{}}
 	l.loads = view.Loads
 	for index, node := range buildRing(catalog) {
@@ -107,9 +115,14 @@ func newLayout(catalog *Catalog, view View) *layout {
 	for replicaCount := range l.rackLimits {
 		l.rackLimits[replicaCount] = l.rackSizes.getRackLimit(replicaCount)
 	}
-	for _, id := range catalog.GetGroupIDs() {
+	return l
+}
+
+func (l *layout) listGroups(view View, groupIDs []ids.Group) {
+	l.groups = slices.Grow(l.groups, len(groupIDs))
+	for _, id := range groupIDs {
 		storedBytes, isMeasured := view.StoredBytes[id]
-		group := &placedGroup{Group: catalog.Groups[id], view: view.GetGroup(id), moveBytes: getMoveBytes(storedBytes, isMeasured)}
+		group := &placedGroup{Group: l.catalog.Groups[id], view: view.GetGroup(id), moveBytes: getMoveBytes(storedBytes, isMeasured)}
 		servers := make([]*server, 0, len(group.Voters))
 		for _, voter := range group.Voters {
 			if s := l.servers[voter]; s != nil {
@@ -129,7 +142,6 @@ func newLayout(catalog *Catalog, view View) *layout {
 		}
 		l.groups = append(l.groups, group)
 	}
-	return l
 }
 
 // buildRing orders the nodes so that racks interleave, and so that adding or removing a node with a higher

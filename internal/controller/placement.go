@@ -52,13 +52,12 @@ func (l *layout) placeGroups(groups []*placedGroup, topic *Topic) *Error {
 	// followerCounts spreads each leader's groups over its peers, which take them over when it fails.
 	followerCounts := make([]int, len(l.ring)*len(l.ring))
 	for _, group := range l.groups {
-		if first := l.servers[group.InitialVoters[0].Node]; first != nil && group.ID != ids.MetadataGroup {
-			leaderCounts[first.ringIndex]++
-			topicLeaderCounts[first.ringIndex] += toInt(group.Topic == topic.Name)
+		if first := l.servers[group.InitialVoters[0].Node]; first != nil && group.Topic == topic.Name {
+			topicLeaderCounts[first.ringIndex]++
 		}
 	}
 	for _, s := range l.ring {
-		topicLoads[s.ringIndex] = s.topicLoads[topic.Name]
+		topicLoads[s.ringIndex], leaderCounts[s.ringIndex] = s.topicLoads[topic.Name], l.catalog.totals.leaderCounts[s.ID]
 	}
 	for _, group := range groups {
 		servers := l.fillVoters(nil, topic.ReplicaCount, func(s *server, members []*server) (cost, bool) {

@@ -20,7 +20,7 @@ const (
 const defaultReplicaCount = 3
 
 func planCreateTopic(catalog *Catalog, view View, command *CreateTopic) ([]batch.Record, *Error) {
-	layout := newLayout(catalog, view)
+	layout := newTopicLayout(catalog, view, command.Name)
 	topic, err := layout.newTopic(view, command)
 	if err = cmp.Or(err, checkMissingFeatures(command.Config, nil)); err != nil {
 		return nil, err
@@ -99,9 +99,9 @@ func planAlterTopic(catalog *Catalog, view View, command *AlterTopic) ([]batch.R
 	switch {
 	case isResized:
 		topic.PreviousGroupCounts = append(slices.Clip(previous.PreviousGroupCounts), len(previous.Groups))
-		records, err = newLayout(catalog, view).addGroups(&topic, command.GroupCount, command.Assignments)
+		records, err = newTopicLayout(catalog, view, topic.Name).addGroups(&topic, command.GroupCount, command.Assignments)
 	case topic.ReplicaCount != previous.ReplicaCount:
-		err = newLayout(catalog, view).checkCapacity(&topic, len(topic.Groups))
+		err = newEmptyLayout(catalog, view).checkCapacity(&topic, len(topic.Groups))
 	case maps.Equal(topic.Overrides, previous.Overrides) && topic.awaitsReplicas() == previous.awaitsReplicas() &&
 		len(topic.Assignments) == len(previous.Assignments):
 		return nil, nil
@@ -147,12 +147,10 @@ func (t *Topic) hasDefaultReplicaCount() bool {
 
 // planDefaultReplicaCount gives one such topic the default once the cluster can hold it.
 func (l *layout) planDefaultReplicaCount() []batch.Record {
-	for _, name := range slices.Sorted(maps.Keys(l.catalog.Topics)) {
-		if topic := l.catalog.Topics[name]; topic.awaitsReplicas() {
-			grown := *topic
-			if grown.ReplicaCount = defaultReplicaCount; l.checkCapacity(&grown, len(grown.Groups)) == nil {
-				return []batch.Record{newTopicRecord(&grown)}
-			}
+	for _, topic := range l.catalog.listTopics((*Topic).awaitsReplicas) {
+		grown := *topic
+		if grown.ReplicaCount = defaultReplicaCount; l.checkCapacity(&grown, len(grown.Groups)) == nil {
+			return []batch.Record{newTopicRecord(&grown)}
 		}
 	}
 	return nil
@@ -221,14 +219,9 @@ func (l *layout) checkCapacity(topic *Topic, groupCount int) *Error {
 	if groupCount < len(topic.Groups) {
 		return newError(CodeInvalidPartitions, "topic %q has %d groups and cannot shrink to %d", topic.Name, len(topic.Groups), groupCount)
 	}
-	totalGroups, totalReplicas := groupCount, groupCount*topic.ReplicaCount
-	for _, other := range l.catalog.Topics {
-		if other.Name != topic.Name && other.Deletion == nil { // see planPurges
-			totalGroups += len(other.Groups)
-			totalReplicas += len(other.Groups) * other.ReplicaCount
-		}
-	}
-	return l.checkTotals(totalGroups, totalReplicas)
+	others := l.catalog.totals
+	others.addTopic(l.catalog.Topics[topic.Name], -1)
+	return l.checkTotals(others.groupCount+groupCount, others.replicaCount+groupCount*topic.ReplicaCount)
 }
 
 func (l *layout) checkTotals(totalGroups, totalReplicas int) *Error {

@@ -233,7 +233,7 @@ func (c *call) selectMetadataTopics(t *topology, request *kmsg.MetadataRequest) 
 		result := metadataTopic{name: requested.Topic, requestedID: requested.TopicID}
 		var topic *controller.Topic
 		if requested.TopicID != [16]byte{} || requested.Topic == nil {
-			if topic = t.topicsByID[requested.TopicID]; topic == nil {
+			if topic = t.catalog.GetTopicByID(requested.TopicID); topic == nil {
 				result.err = &localAbsence{id: &requested.TopicID}
 			} else {
 				result.err = c.checkDescribeRight(topic.Name)

@@ -43,7 +43,6 @@ type topology struct {
 	catalog    *controller.Catalog
 	registered []broker // the nodes of catalog that are not decommissioned, sorted by ID
 	brokers    []broker // those of registered that are alive
-	topicsByID map[[16]byte]*controller.Topic
 	// failureTime is when the server last saw the list of brokers shrink.
 	failureTime time.Time
 	lostBrokers []broker // see listMetadataBrokers
@@ -71,15 +70,9 @@ func (s *Server) getTopology() *topology {
 		if previous.version == version {
 			return previous
 		}
-		t.topicsByID, t.registered = previous.topicsByID, previous.registered
+		t.registered = previous.registered
 	} else {
 		t.registered = listRegisteredBrokers(t.catalog)
-		t.topicsByID = make(map[[16]byte]*controller.Topic, len(t.catalog.Topics))
-		for _, topic := range t.catalog.Topics {
-			if !topic.IsHidden() {
-				t.topicsByID[topic.ID] = topic
-			}
-		}
 	}
 	// Each change of any group's leader leads here, so nothing is copied while all nodes are alive.
 	isDown := func(b broker) bool { return !s.node.IsNodeAlive(b.id) }

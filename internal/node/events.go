@@ -101,7 +101,7 @@ func (n events) HandleCatalogChange(update metadata.CatalogUpdate) {
 	if update.Change.AffectsNodes {
 		n.peers.ConnectCatalogNodes()
 	}
-	n.replicas.ReconcileGroups(catalog, update.LocalGroups)
+	n.replicas.ReconcileGroups(update.Previous, catalog, update.Change, update.LocalGroups)
 }
 
 // HandleMembershipAnnouncement takes a committed membership, which may be older than the known one.

@@ -20,7 +20,7 @@ import (
 
 // orderIndependentFunctions iterate over a map, and have the same result and side effects in any order.
 var orderIndependentFunctions = strings.Fields(`
-	controller.CountCredentials controller.GetACLs controller.ListNodeGroups controller.canLeaveRack controller.checkCapacity controller.getNodeCount controller.getRackLimit
+	controller.CountCredentials controller.GetACLs controller.ListNodeGroups controller.canLeaveRack controller.addUnlistedGroups controller.listTopics controller.getNodeCount controller.getRackLimit
 	controller.GetHighestTerm controller.TranslateOwners recovery.getHighestAnnouncedTerm
 	grouploads.MeasureStoredBytes memfs.copyEntries metadata.evictOlderHalf
 	leadership.assessLoad leadership.hasExcessTraffic

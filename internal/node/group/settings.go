@@ -40,6 +40,8 @@ type effectiveSettings struct {
 	committed     committedSettings
 	lostNames     []string
 	hasWarned     bool // of lost settings
+	// followsEveryCatalog means that a catalog can affect the replica without a record for its group.
+	followsEveryCatalog bool
 }
 
 func (g *Group) getStoredSettings() replica.Settings {
@@ -59,14 +61,14 @@ func (g *Group) selectSettings(catalogConfig *controller.TopicConfig) {
 		effective.stored, effective.encoded = g.decodeSettings(stored), stored
 	}
 	effective.catalogConfig, effective.DeletionSettings, g.Config = catalogConfig, DeletionSettings{}, nil
-	if catalogConfig == nil {
+	if effective.followsEveryCatalog = catalogConfig == nil || g.GetTerm() == 0 || g.PrecedesRecovery(); catalogConfig == nil {
 		g.table.newerConfigs.Delete(g.ID)
 		return
 	}
 	catalogVersion := g.table.Metadata.GetCatalogVersion()
 	effective.DeletionSettings, g.Config = NewDeletionSettings(g.table.Metadata.GetCatalog(), catalogConfig), &effective.Config
 	if catalogVersion.IsBefore(stored.Version) {
-		effective.DeletionSettings = effective.stored.DeletionSettings
+		effective.DeletionSettings, effective.followsEveryCatalog = effective.stored.DeletionSettings, true
 	}
 	requiresKeys := effective.Config.Compact
 	lostNames := g.findLostSettings(&effective.stored, stored.Version, catalogVersion.Generation).mergeInto(&effective.DeletionSettings)
@@ -138,4 +140,27 @@ func (g *Group) ApplyCatalog(catalog *controller.Catalog) {
 	if g.isRegistered && (g.Placement != previousPlacement || config != previousConfig) {
 		g.table.QueueActivation(g)
 	}
+}
+
+// PrecedesRecovery reports whether the catalog has a recovery of the group that replaces this replica.
+func (g *Group) PrecedesRecovery() bool {
+	return g.Placement != nil && uint64(g.GetSelf().ID) < g.Placement.Recovery.FirstTerm
+}
+
+// SelectAffected returns those of groups on which ApplyCatalog can have an effect after change. findGroup searches groups.
+func SelectAffected(groups []*Group, findGroup func(ids.Group) *Group, change controller.Change) (affected []*Group) {
+	if change.AffectsAllGroups {
+		return groups
+	}
+	for _, g := range groups {
+		if g.settings.followsEveryCatalog {
+			affected = append(affected, g)
+		}
+	}
+	for _, id := range change.Groups {
+		if g := findGroup(id); g != nil && !g.settings.followsEveryCatalog {
+			affected = append(affected, g)
+		}
+	}
+	return affected
 }

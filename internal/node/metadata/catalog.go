@@ -27,8 +27,9 @@ const (
 // CatalogUpdate is a catalog with what the loop would otherwise scan all groups for.
 type CatalogUpdate struct {
 	Catalog     *controller.Catalog
-	Change      controller.Change // since the last published catalog
-	LocalGroups []ids.Group       // the result of Catalog.ListNodeGroups for this node
+	Change      controller.Change   // since the last published catalog
+	LocalGroups []ids.Group         // with Change.AffectsAllGroups, the result of Catalog.ListNodeGroups for this node
+	Previous    *controller.Catalog // the last published catalog; set only during the publication
 }
 
 // catalogReader follows the local replica of the metadata group.
@@ -86,7 +87,7 @@ func (s *Service) RestartCatalog() {
 	reader := &s.reader
 	reader.generation++
 	reader.backlogBytes = 0
-	reader.partial, reader.readOffset, reader.offset = CatalogUpdate{Catalog: controller.NewCatalog()}, 0, 0
+	reader.partial, reader.readOffset, reader.offset = CatalogUpdate{Catalog: controller.NewCatalog(), Change: controller.NewCompleteChange()}, 0, 0
 	s.readCatalog(reader.generation)
 }
 
@@ -117,7 +118,7 @@ func (s *Service) readCatalog(generation uint64) {
 			}
 			if isEnd {
 				reader.offset, reader.backlogBytes = part.NextOffset, 0
-				reader.partial.Change = controller.Change{}
+				reader.partial.Change, reader.partial.LocalGroups = controller.Change{}, nil
 				if stored := s.getStoredVersion(); !s.isCatalogFromPeer || !stored.IsBefore(s.publishedVersion) {
 					s.publishCatalog(update, stored, false)
 				}
@@ -169,9 +170,8 @@ func (u *CatalogUpdate) applyChunks(part *reads.GroupRead, published *controller
 	if err != nil {
 		return err
 	}
-	u.Catalog = catalog
-	u.Change.AddRecords(records)
-	if u.Change.AffectsPlacements {
+	u.Change.AddRecords(records, u.Catalog, catalog)
+	if u.Catalog = catalog; u.Change.AffectsAllGroups {
 		u.LocalGroups = catalog.ListNodeGroups(localNode)
 	}
 	return nil
@@ -180,8 +180,10 @@ func (u *CatalogUpdate) applyChunks(part *reads.GroupRead, published *controller
 func (s *Service) publishCatalog(update CatalogUpdate, catalogVersion replica.Version, isFromPeer bool) {
 	s.NoteActivity()
 	s.ExtendTickExpiry()
-	if isFromPeer || s.isCatalogFromPeer { // update does not start at the published catalog
-		update.Change = controller.Change{AffectsNodes: true, AffectsDeletions: true, AffectsPlacements: true}
+	update.Previous = s.GetCatalog()
+	// With a peer's catalog, update does not start at the published one. The generation decides which settings are lost.
+	if isFromPeer || s.isCatalogFromPeer || catalogVersion.Generation != s.publishedVersion.Generation {
+		update.Change = controller.NewCompleteChange()
 		update.LocalGroups = update.Catalog.ListNodeGroups(s.Config.ID)
 	}
 	s.publishedVersion, s.isCatalogFromPeer = catalogVersion, isFromPeer

@@ -107,9 +107,13 @@ func (s *Service) startDistribution(command *controller.Command, deadline time.D
 			d.unversionedNames = command.ListSettingNames()
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(d.catalog.Topics)) {
-		if command.AlterTopic == nil || command.AlterTopic.Name == name {
-			groups, counts := d.catalog.Topics[name].Groups, d.catalog.Topics[name].PreviousGroupCounts
+	names := []string{command.GetTopicName()}
+	if command.AlterTopic == nil {
+		names = slices.Sorted(maps.Keys(d.catalog.Topics))
+	}
+	for _, name := range names {
+		if topic := d.catalog.Topics[name]; topic != nil {
+			groups, counts := topic.Groups, topic.PreviousGroupCounts
 			if !command.SetsDeletionRules() { // only a group of an older catalog can confirm an older count
 				groups = groups[:slices.Max(append([]int{0}, counts...))]
 			}

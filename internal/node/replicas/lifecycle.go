@@ -125,31 +125,42 @@ func (d *Driver) GetMinTerm(id ids.Group) uint64 {
 }
 
 // ReconcileGroups removes the replicas of deleted groups, and creates those of which this node is an initial voter.
-// localGroups is the result of catalog.ListNodeGroups for this node.
-func (d *Driver) ReconcileGroups(catalog *controller.Catalog, localGroups []ids.Group) {
+// It visits only the groups that change affects. If those are all, localGroups is the result of catalog.ListNodeGroups
+// for this node.
+func (d *Driver) ReconcileGroups(previous, catalog *controller.Catalog, change controller.Change, localGroups []ids.Group) {
 	if !d.Metadata.IsCatalogFromPeer() { // otherwise the stored catalog would create the replicas again after a restart
 		maps.DeleteFunc(d.tombstones, func(id ids.Group, _ raft.ReplicaID) bool { return catalog.IsDeleted(id) })
 	}
-	for _, g := range d.Groups.ListGroups() {
+	for _, g := range group.SelectAffected(d.Groups.ListGroups(), d.Groups.FindGroup, change) {
 		g.ApplyCatalog(catalog)
 		if catalog.IsDeleted(g.ID) {
 			d.RemoveGroup(g, true)
 		}
 	}
-	d.placedCount = 0
-	for _, id := range localGroups {
-		placement := catalog.Groups[id]
-		if slices.Contains(placement.Voters, d.Config.ID) && !catalog.IsGroupOfRestoringTopic(id) {
+	groupIDs := change.Groups
+	if change.AffectsAllGroups {
+		d.placedCount, groupIDs = 0, localGroups
+	}
+	for _, id := range groupIDs {
+		if !change.AffectsAllGroups && d.isPlaced(previous, id) {
+			d.placedCount--
+		}
+		if d.isPlaced(catalog, id) {
 			d.placedCount++
 		}
-		if !catalog.IsRestoredGroup(id) {
+		if placement := catalog.Groups[id]; placement != nil && !catalog.IsRestoredGroup(id) {
 			d.BootstrapGroup(id, placement.InitialVoters)
 		}
 	}
 	// A replica from before a recorded recovery would acknowledge appends that the recovered one replaces.
-	for _, g := range d.Groups.ListGroups() {
-		if g.Placement != nil && uint64(g.GetSelf().ID) < g.Placement.Recovery.FirstTerm && !d.Rollback.IsDiverged(g) {
+	for _, g := range group.SelectAffected(d.Groups.ListGroups(), d.Groups.FindGroup, change) {
+		if g.PrecedesRecovery() && !d.Rollback.IsDiverged(g) {
 			d.Rollback.StopReplica(g)
 		}
 	}
+}
+
+func (d *Driver) isPlaced(catalog *controller.Catalog, id ids.Group) bool {
+	placement := catalog.Groups[id]
+	return placement != nil && slices.Contains(placement.Voters, d.Config.ID) && !catalog.IsGroupOfRestoringTopic(id)
 }
