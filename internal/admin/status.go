@@ -14,6 +14,7 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
+	"pacelog/internal/retry"
 	"pacelog/internal/version"
 )
 
@@ -33,13 +34,32 @@ func (s *Service) getStatus(request *http.Request, _ *api.Empty) (*api.Status, e
 	defer cancel()
 	consumerWarnings := make(chan []api.Problem, 1)
 	go func() { consumerWarnings <- s.collectConsumerWarnings(ctx, catalog) }()
-	state := s.collectState(ctx, catalog, reportRequest{})
-	state.getView = node.ClientView{Node: s.node}.GetGroupView
-	status := state.buildStatus()
+	status := getSettledStatus(ctx, func() *api.Status {
+		state := s.collectState(ctx, catalog, reportRequest{})
+		state.getView = node.ClientView{Node: s.node}.GetGroupView
+		return state.buildStatus()
+	})
 	status.Cluster, status.AnsweredBy = s.node.GetCluster(), s.node.GetID()
 	status.Warnings = append(<-consumerWarnings, status.Warnings...)
-	status.Warnings = append(status.Warnings, describeCallerCertificate(request.TLS, state.now)...)
+	status.Warnings = append(status.Warnings, describeCallerCertificate(request.TLS, status.Time)...)
 	return status, nil
+}
+
+// settleInterval spaces the attempts of getSettledStatus.
+const settleInterval = 100 * time.Millisecond
+
+// getSettledStatus repeats buildStatus, until ctx ends, while the only problem is a node that is unready although the leaders
+// count all its replicas as in step. A new replica learns that from its leader's next heartbeat, as after a topic's creation.
+func getSettledStatus(ctx context.Context, buildStatus func() *api.Status) *api.Status {
+	status := buildStatus()
+	for len(status.Problems) == 1 && status.Problems[0].Kind == api.ProblemNodeNotReady && retry.Sleep(ctx, settleInterval) {
+		next := buildStatus()
+		if ctx.Err() != nil {
+			break // next may lack reports
+		}
+		status = next
+	}
+	return status
 }
 
 // groupFindings holds group names by condition.
