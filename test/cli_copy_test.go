@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -51,11 +52,14 @@ func TestProduceCopiesEveryRecordThatTheTopicCanHold(t *testing.T) {
 	}
 	randomBytes := make([]byte, maxBatchBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(randomBytes)
+	// The copies of the random bytes are further apart than the window of franz-go's zstd.
+	distantRepetitions := bytes.Repeat(append(randomBytes[:15_000:15_000], make([]byte, 100<<10)...), 3)
 	const zeroTimeMillis = -62135596800000
 	expected := []record{
 		{TimestampMillis: 1, Value: "first"},
 		{TimestampMillis: 2, BinaryValue: randomBytes[:maxBatchBytes-72]}, // its batch has exactly maxBatchBytes
 		{TimestampMillis: 3, Value: strings.Repeat("\x01", 3<<20)},        // fits after compression; its line has 18 MiB
+		{TimestampMillis: 4, BinaryValue: distantRepetitions},
 		{TimestampMillis: zeroTimeMillis, Value: "last"},
 	}
 	c.MustRun(formatLines(expected...), "produce", "copy", "--format", "records")

@@ -187,7 +187,7 @@ func newProducer(ctx context.Context, connection *connectionFlags, topicName str
 	}
 	var largeRecordClient *kgo.Client
 	if isCopy {
-		if largeRecordClient, err = newLargeRecordClient(append(connection.getKafkaOptions(), clientOptions...)); err != nil {
+		if largeRecordClient, err = newLargeRecordClient(append(connection.getKafkaOptions(), clientOptions...), topic.maxBatchBytes); err != nil {
 			client.Close()
 			return nil, err
 		}

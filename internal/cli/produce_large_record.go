@@ -2,10 +2,13 @@ package cli
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"pacelog/internal/batch"
@@ -20,16 +23,58 @@ const (
 	maxLargeBatchBytes = batch.MaxDecompressedBytes + 1<<20
 )
 
-func newZstdCompressor() (kgo.Compressor, error) { return kgo.DefaultCompressor(kgo.ZstdCompression()) }
+// zstdWindowBytes is the largest window that every zstd decoder must accept. That of franz-go has 64 KiB.
+const zstdWindowBytes = 8 << 20
 
-func newLargeRecordClient(options []kgo.Opt) (*kgo.Client, error) {
-	compressor, err := newZstdCompressor()
+// fittingCompressor tries slower codecs until a batch fits maxBatchBytes, because the record's producer may have used any.
+type fittingCompressor struct{ maxBatchBytes int }
+
+// Compress implements kgo.Compressor. It returns the smallest result if none fits.
+func (c fittingCompressor) Compress(_ *bytes.Buffer, records []byte, _ ...kgo.CompressFlag) ([]byte, kgo.CompressionCodecType) {
+	smallest, smallestCodec := records, kgo.CodecNone
+	for _, candidate := range []struct {
+		codec kgo.CompressionCodecType
+		level int
+	}{
+		{kgo.CodecZstd, int(zstd.SpeedDefault)},
+		{kgo.CodecZstd, int(zstd.SpeedBetterCompression)},
+		{kgo.CodecZstd, int(zstd.SpeedBestCompression)},
+		{kgo.CodecGzip, gzip.BestCompression},
+	} {
+		compressed, err := compressRecords(records, candidate.codec, candidate.level)
+		if err == nil && len(compressed) < len(smallest) {
+			smallest, smallestCodec = compressed, candidate.codec
+		}
+		if batch.HeaderBytes+len(smallest) <= c.maxBatchBytes {
+			break
+		}
+	}
+	return smallest, smallestCodec
+}
+
+func compressRecords(records []byte, codec kgo.CompressionCodecType, level int) ([]byte, error) {
+	if codec == kgo.CodecZstd {
+		encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.EncoderLevel(level)), zstd.WithWindowSize(zstdWindowBytes),
+			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
+		if err != nil {
+			return nil, err
+		}
+		return encoder.EncodeAll(records, nil), encoder.Close()
+	}
+	var compressed bytes.Buffer
+	writer, err := gzip.NewWriterLevel(&compressed, level)
 	if err != nil {
 		return nil, err
 	}
+	_, err = writer.Write(records)
+	err = errors.Join(err, writer.Close())
+	return compressed.Bytes(), err
+}
+
+func newLargeRecordClient(options []kgo.Opt, maxBatchBytes int) (*kgo.Client, error) {
 	return kgo.NewClient(append(options,
 		kgo.ProducerBatchMaxBytes(maxLargeBatchBytes), kgo.BrokerMaxWriteBytes(2*maxLargeBatchBytes),
-		kgo.WithCompressor(compressor), kgo.ProducerLinger(0),
+		kgo.WithCompressor(fittingCompressor{maxBatchBytes}), kgo.ProducerLinger(0),
 	)...)
 }
 
@@ -42,11 +87,7 @@ func checkLargeRecord(record *kgo.Record, maxBatchBytes int) error {
 	if len(content) > batch.MaxDecompressedBytes {
 		return fmt.Errorf("has %d bytes with its key; a record has at most %d", len(content), batch.MaxDecompressedBytes)
 	}
-	compressor, err := newZstdCompressor()
-	if err != nil {
-		return err
-	}
-	if compressed, _ := compressor.Compress(new(bytes.Buffer), content); min(len(content), len(compressed)) > maxBatchBytes {
+	if compressed, _ := (fittingCompressor{maxBatchBytes}).Compress(nil, content); len(compressed) > maxBatchBytes {
 		return fmt.Errorf("has %d bytes with its key, and %d after compression; the topic's max.message.bytes allows %d",
 			len(content), len(compressed), maxBatchBytes)
 	}

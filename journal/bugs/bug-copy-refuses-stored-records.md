@@ -12,7 +12,8 @@ franz-go truncates.
 
 **Rejected:** A higher limit in the one client would build batches of small records that the node refuses.
 
-**Cost:** Each such record waits for the ones before it. One that fitted only with a stronger compression than zstd's default is still refused, as is a record without a
-key in a compacted topic.
+**Second fix:** franz-go's zstd has a window of 64 KiB, so a record with distant repetitions was still refused. The copy now uses 8 MiB, and tries three levels of zstd and gzip's highest until one fits.
 
-**Test:** `TestProduceCopiesEveryRecordThatTheTopicCanHold`.
+**Cost:** Each such record waits for the ones before it. One that fits only with libzstd's highest levels is still refused, as is a record without a key in a compacted topic.
+
+**Tests:** `TestProduceCopiesEveryRecordThatTheTopicCanHold`, `TestCopyFitsARecordThatNeedsAStrongerCompression`.
