@@ -97,6 +97,10 @@ func (g *groupCopier) loadEarlierCopy(ctx context.Context) error {
 		}
 	}
 	g.copy = groupCopy{Name: g.name, Cluster: g.next.Cluster, History: earlier.History}
+	// Release 0.5.0 listed a discarded range as lost and kept its records, so this option does not trust the list.
+	if !g.DiscardsLostRecords {
+		g.copy.LostRanges = earlier.LostRanges
+	}
 	for _, producers := range earlier.Producers {
 		if g.isIntact(producers.file) {
 			g.copy.Producers = append(g.copy.Producers, producers)
@@ -212,14 +216,14 @@ func (g *groupCopier) checkLostRecords(ctx context.Context, leader *api.Client) 
 
 // adoptSnapshot drops the chunks that are not part of snapshot's log.
 func (g *groupCopy) adoptSnapshot(snapshot *node.Snapshot) {
-	g.Offsets, g.History, g.LostRanges = snapshot.Offsets, snapshot.History, snapshot.LostRanges
-	g.lostSettings = snapshot.LostSettings
+	g.Offsets, g.History, g.lostSettings = snapshot.Offsets, snapshot.History, snapshot.LostSettings
 	g.Chunks = slices.DeleteFunc(g.Chunks, func(c chunk) bool { return c.End <= g.Offsets.Start })
 	// A recovery can lower the log start.
-	if !snapshot.ContinuesEarlier || len(g.Chunks) > 0 && g.Chunks[0].Start > g.Offsets.Start ||
+	if !snapshot.ContinuesEarlier || len(g.Chunks) > 0 && g.Chunks[0].Start > g.Offsets.Start || g.holdsRecordsLostBy(snapshot) ||
 		slices.ContainsFunc(g.Chunks, func(c chunk) bool { return c.mayHoldUnlistedAborts(snapshot) }) {
 		g.Chunks = nil
 	}
+	g.LostRanges = snapshot.LostRanges
 }
 
 // hasTooManyObsoleteRecords reports whether the group must be copied again, without what the cluster has removed.

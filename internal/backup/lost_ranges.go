@@ -14,10 +14,21 @@ func (g *groupCopier) listProtectedChunks(offsets segment.Range) []chunk {
 	if g.DiscardsLostRecords || previous == nil {
 		return nil
 	}
-	held := offsets.Subtract(slices.SortedFunc(slices.Values(previous.LostRanges), func(a, b segment.Range) int { return cmp.Compare(a.Start, b.Start) }))
-	return slices.DeleteFunc(slices.Clone(previous.Chunks), func(c chunk) bool {
+	return previous.listChunksWithRecords(offsets)
+}
+
+// listChunksWithRecords returns the chunks that overlap offsets, except where those were already lost at the copy's snapshot.
+func (g *groupCopy) listChunksWithRecords(offsets segment.Range) []chunk {
+	held := offsets.Subtract(slices.SortedFunc(slices.Values(g.LostRanges), func(a, b segment.Range) int { return cmp.Compare(a.Start, b.Start) }))
+	return slices.DeleteFunc(slices.Clone(g.Chunks), func(c chunk) bool {
 		return !slices.ContainsFunc(held, func(r segment.Range) bool { return max(r.Start, c.Start) < min(r.End, c.End) })
 	})
+}
+
+// holdsRecordsLostBy reports whether the chunks have records that a recovery has given up before snapshot. The snapshot's
+// state does not describe them: for example, it does not list their transactions as aborted.
+func (g *groupCopy) holdsRecordsLostBy(snapshot *node.Snapshot) bool {
+	return slices.ContainsFunc(snapshot.LostRanges, func(lost segment.Range) bool { return len(g.listChunksWithRecords(lost)) > 0 })
 }
 
 // holdsLostRange reports whether the previous backup predates the loss of offsets that retention has not passed.

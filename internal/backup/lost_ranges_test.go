@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/api"
 	"pacelog/internal/storage/segment"
 )
 
@@ -36,4 +37,24 @@ func TestCreateAcceptsALostRangeThatItNeverHeld(t *testing.T) {
 	f.requireBackup("2@0", "2@10", "2@20")
 	f.blockRawBytes, f.offsets.End, f.lostRanges = 0, 40, []segment.Range{{Start: 30, End: 40}}
 	f.requireBackup("2@30")
+}
+
+// The new snapshot's state no longer lists the aborted transactions of a lost range, so a restore would serve their records.
+func TestCreateKeepsNoChunkWithDiscardedRecords(t *testing.T) {
+	f := startFakeNode(t)
+	f.blockRawBytes = 1000
+	f.requireBackup("2@0", "2@10", "2@20")
+	f.lostRanges, f.options.DiscardsLostRecords = []segment.Range{{Start: 10, End: 20}}, true
+	f.requireBackup("2@0", "2@10", "2@20")
+	f.offsets.End, f.options.DiscardsLostRecords = 40, false
+	f.requireBackup("2@30")
+}
+
+func TestResumedCreateKeepsNoChunkWithRecordsLostMeanwhile(t *testing.T) {
+	f := startFakeNode(t)
+	f.blockRawBytes = 1000
+	f.runAtOffset(20, func() error { return &api.Error{Message: "injected"} })
+	require.ErrorContains(t, f.createBackup(), "injected")
+	f.lostRanges = []segment.Range{{Start: 10, End: 20}}
+	f.requireBackup("2@0", "2@10", "2@20")
 }
