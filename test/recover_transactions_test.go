@@ -21,15 +21,22 @@ var markerTexts = map[kgo.TransactionEndTry]string{kgo.TryCommit: "\x00\x00\x00\
 
 // recoverWithoutFirstMarker damages the WAL write with the first marker of outcome, and recovers events:0.
 func recoverWithoutFirstMarker(t *testing.T, c *testcluster.Cluster, outcome kgo.TransactionEndTry) {
+	recoverWithDamage(t, c, func() {}, func(content []byte) []int { return []int{bytes.Index(content, []byte(markerTexts[outcome]))} })
+}
+
+// recoverWithDamage kills the holder of events:0, calls duringOutage, damages its WAL at the positions, and recovers the group.
+func recoverWithDamage(t *testing.T, c *testcluster.Cluster, duringOutage func(), findPositions func(content []byte) []int) {
 	holder := c.WaitForLeader("events:0")
 	c.Kill(holder)
+	duringOutage()
 	paths, err := filepath.Glob(filepath.Join(c.GetNode(holder).GetDataDirectory(), "data-*", "wal", "000000.wal"))
 	require.NoError(t, err)
 	content, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
-	position := bytes.Index(content, []byte(markerTexts[outcome]))
-	require.Positive(t, position)
-	copy(content[position:], "damaged")
+	for _, position := range findPositions(content) {
+		require.Positive(t, position)
+		copy(content[position:], "damaged")
+	}
 	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
 	c.Restart(holder)
 	waitForRecoveryPlan(c, "events:0")
@@ -74,6 +81,56 @@ func TestRecoveryThatLosesAMarkerKeepsTheOutcomeOfEachTransaction(t *testing.T) 
 					return nil
 				})
 				require.NoError(t, client.EndTransaction(t.Context(), test.second))
+			}
+			waitForOutput(c, test.expectedCommittedText, "consume", "events")
+		})
+	}
+}
+
+// The transaction "second" is open during the outage. It must either fail to commit, or be visible.
+func TestRecoveryHidesNoIntactRecordOfAnOpenTransactionThatCommits(t *testing.T) {
+	if testing.Short() {
+		t.Skip("recovers five clusters")
+	}
+	t.Parallel()
+	for name, test := range map[string]struct {
+		losesAbortMarker, losesBegin, commitsDuringOutage bool
+		expectedCommittedText                             string
+	}{
+		"abort marker":                          {true, false, false, "opening\nsecond\nplain\n"},
+		"abort marker, committed in the outage": {true, false, true, "opening\nsecond\nplain\n"},
+		"abort marker and begin":                {true, true, false, "plain\n"},
+		"begin":                                 {false, true, false, "plain\n"},
+		"begin, committed in the outage":        {false, true, true, "second\nplain\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{})
+			c.CreateTopic(api.CreateTopicRequest{Name: "events", GroupCount: 1, ReplicaCount: 1})
+			client := newTransactionalClient(c, "id", "events", kgo.TransactionTimeout(15*time.Minute))
+			runTransaction(t, client, kgo.TryAbort, "k=first")
+			// The entry that opens a transaction shares its WAL write with the first batch.
+			writeTransaction(t, client, "k=opening")
+			require.NoError(t, client.ProduceSync(t.Context(), kgo.StringRecord("second")).FirstErr())
+			c.MustRun("plain\n", "produce", "events")
+			recoverWithDamage(t, c, func() {
+				if test.commitsDuringOutage {
+					require.NoError(t, client.EndTransaction(t.Context(), kgo.TryCommit))
+				}
+			}, func(content []byte) (positions []int) {
+				if test.losesAbortMarker {
+					positions = append(positions, bytes.Index(content, []byte(markerTexts[kgo.TryAbort])))
+				}
+				if test.losesBegin {
+					positions = append(positions, bytes.Index(content, []byte("opening")))
+				}
+				return positions
+			})
+			if test.losesBegin && !test.commitsDuringOutage {
+				waitForOutput(c, test.expectedCommittedText, "consume", "events")
+				require.Error(t, client.EndTransaction(t.Context(), kgo.TryCommit))
+			} else if !test.commitsDuringOutage {
+				require.NoError(t, client.EndTransaction(t.Context(), kgo.TryCommit))
 			}
 			waitForOutput(c, test.expectedCommittedText, "consume", "events")
 		})

@@ -116,6 +116,21 @@ func TestLatestRecordWaitsForTheMarkerOfACommit(t *testing.T) {
 	require.Contains(t, server.sendGet("/v1/topics/events/latest?key=a").requireOK(), `"value":"committed"`)
 }
 
+func TestLatestRecordIsFoundInATransactionThatFollowsALostAbortMarker(t *testing.T) {
+	scripted, server := startScriptedLog(t, Limits{})
+	server.sendPost("/v1/topics/events/records?key=a", "plain").requireOK()
+	var batches []batch.Batch
+	for _, key := range []string{"a", "b"} {
+		batches = append(batches, batch.BuildTransactional([]batch.Record{{Key: []byte(key), Value: []byte("transactional")}}, -1, -1))
+	}
+	for _, data := range append(batches, batch.BuildMarker(batch.Marker{ProducerID: -1, IsCommit: true, OffsetCount: 1}, 0)) {
+		scripted.Append(&node.AppendRequest{Group: scripted.GetCatalog().Topics["events"].Groups[0], Batch: data, Done: func(node.AppendResult) {}})
+	}
+	scripted.stableEnd.Store(1) // the index reads on beyond it, without the replica's filter
+	require.Contains(t, server.sendGet("/v1/topics/events/latest?key=a").requireOK(), `"value":"plain"`)
+	require.Contains(t, server.sendGet("/v1/topics/events/latest?key=b").requireOK(), `"value":"transactional"`)
+}
+
 func TestLatestRecordIsFoundInAPartitionThatNoPartitionerSelects(t *testing.T) {
 	_, server := startScriptedLog(t, Limits{KeyIndexBytes: 16 << 20})
 	require.NotContains(t, []int{7, 8}, mapKey([]byte("copied"), 100))

@@ -83,14 +83,19 @@ func (x *keyIndex) endTransaction(transaction *pendingTransaction, markerBatch b
 	marker := markerBatch.DecodeMarker()
 	delete(x.unstable.transactions, marker.ProducerID)
 	x.server.keyIndexes.usedBytes.Add(-transaction.reservedBytes)
-	// As in the replica, records before the marker's own transaction abort it if their lost marker may have been an abort.
-	offset := markerBatch.GetBaseOffset()
-	if !marker.IsCommit || transaction.firstOffset < offset-marker.OffsetCount && !marker.HasNoAbortSince(transaction.firstOffset, offset) {
+	// As in the replica, records before the marker's own transaction are aborted if their lost marker may have been an abort.
+	offset, committedStart := markerBatch.GetBaseOffset(), transaction.firstOffset
+	if !marker.IsCommit {
 		return
+	}
+	if !marker.HasNoAbortSince(transaction.firstOffset, offset) {
+		committedStart = offset - marker.OffsetCount
 	}
 	x.unstable.omittedEnd = max(x.unstable.omittedEnd, transaction.omittedEnd)
 	for hash, entry := range transaction.entries {
-		x.offsets.addEntry(hash, entry)
+		if entry.getOffset() >= committedStart {
+			x.offsets.addEntry(hash, entry)
+		}
 	}
 }
 

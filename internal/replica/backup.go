@@ -39,7 +39,7 @@ func DecodeSnapshot(
 	}
 	// The open transactions abort: the snapshot has only a part of each, whatever its coordinator has decided since.
 	for index := range s.open.list {
-		s.open.list[index].ID, s.open.list[index].Serial = "", 0
+		s.open.list[index].ID, s.open.list[index].Serial, s.open.list[index].successor = "", 0, nil
 	}
 	// A backup can be less compacted than its source. No replica may purge until all have compacted again, and the
 	// restored consumers have had delete.retention.ms.

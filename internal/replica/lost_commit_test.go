@@ -55,14 +55,15 @@ func TestLaterMarkerTellsTheOutcomeOfALostOne(t *testing.T) {
 func TestSplitCommitsOnlyTheRecordsBeforeEveryLostRange(t *testing.T) {
 	for expectedStart, lost := range map[int64][]segment.Range{
 		3: {{Start: 2, End: 3}},
-		1: {{Start: 2, End: 3}, {Start: 0, End: 1}}, // the first range may have held the whole committed transaction
+		2: {{Start: 2, End: 3}, {Start: 0, End: 2}}, // a recovery lowers the first offset into a range that follows the entryBegin
+		4: {{Start: 3, End: 4}, {Start: 0, End: 1}}, // so this range precedes the transaction
 	} {
 		h := newLeader(t)
 		h.ProposeClusterVersion(version.Cluster6)
 		h.commit()
 		require.NoError(t, h.appendKafka(8, 0, 0, 1).Err)
 		require.NoError(t, h.ProposeBegin(Transaction{ID: "id", ProducerID: 7, Serial: 1}, testPageLength))
-		for sequence := range int32(3) {
+		for sequence := range int32(4) {
 			require.NoError(t, h.appendTransactional(7, sequence).Err)
 		}
 		require.False(t, h.MayHaveLaterRecords(h.FindProposedTransaction(7)))
@@ -73,7 +74,7 @@ func TestSplitCommitsOnlyTheRecordsBeforeEveryLostRange(t *testing.T) {
 		h.commit()
 		require.Equal(t, expectedStart, h.GetState().GetStableEnd())
 		h.commitMarker(next, false)
-		require.Equal(t, []aborted.Entry{{FirstOffset: expectedStart, LastOffset: 4, ProducerID: 7}}, h.GetState().Aborted.Entries)
+		require.Equal(t, []aborted.Entry{{FirstOffset: expectedStart, LastOffset: 5, ProducerID: 7}}, h.GetState().Aborted.Entries)
 	}
 }
 

@@ -144,7 +144,7 @@ func (r *Replica) Apply(entry *raft.Entry) int64 {
 	case entryDrop:
 		r.applyDrop(entry)
 	case entryBegin:
-		r.state.open.applyBegin(entry)
+		r.applyBegin(entry)
 	case raft.EntryLeader:
 		r.drafter.SetEnabled(false)
 		r.applyLeaderChange(entry)
@@ -165,6 +165,7 @@ func (r *Replica) applyBatch(entry *raft.Entry) {
 	}
 	if data.IsTransactional() {
 		r.state.applyTransactionalBatch(data)
+		r.salvage.noteTransactionalBatch(data)
 	}
 	r.recent.add(segment.Batch{
 		Data: data, AppendTime: entry.Time, DigestBefore: r.state.Digest, Location: getBatchLocation(entry), Columnar: entry.GetColumnar(),
@@ -205,7 +206,7 @@ func (r *Replica) NewLeaderEntry(cause raft.Cause) raft.Entry {
 		case entryRestore:
 			r.noteProposedRestore(entry)
 		case entryBegin:
-			r.proposedTransactions.open.applyBegin(entry)
+			r.proposedTransactions.applyBegin(entry)
 		case entryBatch, entryNamedBatch:
 			data, incoming := decodeBatchEntry(entry)
 			r.recordPending(data, &incoming, entry.Index)

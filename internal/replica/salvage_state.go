@@ -11,6 +11,7 @@ import (
 // salvageState is what a replica that is being recovered has skipped or assumed. It is zero in any other.
 type salvageState struct {
 	hasSkipped       bool
+	skipCount        int
 	lastSkippedIndex uint64
 	skippedRanges    []segment.Range   // see History.SkippedRanges
 	lastIndexes      map[uint64]uint64 // see History.LastIndexes
@@ -21,6 +22,7 @@ type salvageState struct {
 	unproven       []raft.Entry                       // see History.UnprovenBatches
 	// transactionsBeforeSkip is the transactions at Replica.firstUnappliedOffset, if that is set.
 	transactionsBeforeSkip *State
+	begins                 map[int64][]salvagedBegin // by producer ID, since its last marker
 }
 
 func (s *salvageState) addTerm(term, lastIndex uint64) {
@@ -63,6 +65,7 @@ func (s *salvageState) truncateWindow(p *producer, endOffset int64) {
 // noteSkip precedes every change that passes over entries. It records the terms that the log provably has so far.
 func (r *Replica) noteSkip() {
 	r.noteUnappliedEntries(r.state.NextOffset)
+	r.salvage.skipCount++
 	r.salvage.lastIndexes, r.salvage.hasSkipped = r.listLastIndexes(), true
 }
 

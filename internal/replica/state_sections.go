@@ -25,6 +25,7 @@ var stateSections = []stateSection{
 	8:  {version.Cluster5, (*State).encodeBoundsState, (*State).decodeBoundsState},
 	9:  {version.Cluster5, (*State).encodeOpenTransactions, (*State).decodeOpenTransactions},
 	10: {version.Cluster5, (*State).encodeAborted, (*State).decodeAborted},
+	11: {version.Cluster6, (*State).encodeSuccessors, (*State).decodeSuccessors},
 }
 
 // producerFieldsTag is the tag of the fields of all producers in a table.

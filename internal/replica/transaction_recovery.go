@@ -14,8 +14,8 @@ import (
 
 // transactionScan is that rebuild.
 type transactionScan struct {
-	state      State // only its transactions
-	nextOffset int64
+	state                   State // only its transactions
+	startOffset, nextOffset int64
 	// compactionPoint bounds the transactions that had ended, and whose markers may be purged.
 	compactionPoint int64
 	recent          []batch.Batch // the transactional ones in memory that remain to be applied
@@ -30,12 +30,9 @@ func (s *State) copyTransactions() *State {
 
 // NewLostState is NewStoredState for a scan from request.FirstUnappliedOffset. It also rebuilds the transactions.
 func (r *Replica) NewLostState(keptCount int, request *StateRequest) SharedState {
-	start := r.salvage.transactionsBeforeSkip
-	if start == nil {
-		start = &r.state
-	}
+	start := r.getTransactionsBeforeSkip()
 	scan := &transactionScan{
-		state: State{Aborted: start.copyTransactions().Aborted}, nextOffset: request.FirstUnappliedOffset,
+		state: State{Aborted: start.copyTransactions().Aborted}, startOffset: request.FirstUnappliedOffset, nextOffset: request.FirstUnappliedOffset,
 		compactionPoint: max(r.state.CompactionPoint, r.localCoverage.coverage.MaxPassPoint),
 	}
 	for _, open := range start.open.list {
@@ -110,15 +107,17 @@ func (r *Replica) adoptScannedTransactions(states []SharedState) {
 	for _, shared := range states {
 		namedTables = append(namedTables, &shared.replica.state.open)
 	}
-	for index := range scan.state.open.list {
+	var adopted openTable
+	for _, open := range scan.state.open.list {
 		for _, table := range namedTables {
-			open := &scan.state.open.list[index]
 			if named := table.findTransaction(open.ProducerID); open.ID == "" && named != nil && named.firstOffset == open.firstOffset {
 				open.Transaction = named.Transaction
 			}
 		}
+		r.applySalvagedBegins(&open, scan)
+		adopted.addTransaction(open)
 	}
-	s.open, s.Aborted = scan.state.open, scan.state.Aborted
+	s.open, s.Aborted = adopted, scan.state.Aborted
 	s.Aborted.DropBelow(max(s.LogStart, s.PurgePoint))
 	// A survivor's points may rest on a marker that this log lacks.
 	s.CompactionPoint = min(s.CompactionPoint, s.GetMaxCompactionPoint())

@@ -62,6 +62,8 @@ type OpenTransaction struct {
 	Transaction
 	firstOffset int64
 	isVerified  bool // in a leader's view: the coordinator has confirmed it in this term
+	// successor, unless nil, is a later transaction of the producer that a recovery has found. It is never modified.
+	successor *OpenTransaction
 }
 
 // GetFirstOffset returns -1 if the transaction has no record in the group.
@@ -132,15 +134,30 @@ func (t *openTable) removeTransaction(index int) (firstOffset int64) {
 	return firstOffset
 }
 
-func (t *openTable) applyBegin(entry *raft.Entry) {
+// applyBegin returns the offsets in which it aborts the records of the transaction that it replaces.
+func (t *openTable) applyBegin(entry *raft.Entry) (begun Transaction, abortedOffsets aborted.Range) {
 	r := wire.Reader{Buffer: entry.Data}
 	added := OpenTransaction{Transaction: DecodeTransaction(&r), firstOffset: noOffset}
 	for tag, field := range r.GetFields() {
 		if index, isFound := t.findIndex(added.ProducerID); tag == tagCommittedEnd && isFound {
 			added.firstOffset = max(t.removeTransaction(index), field.GetInt())
+		} else if tag == tagAbortedEnd && added.firstOffset != noOffset {
+			abortedOffsets = aborted.Range{Start: added.firstOffset, End: field.GetInt()}
+			added.firstOffset = max(added.firstOffset, abortedOffsets.End)
 		}
 	}
 	t.addTransaction(added)
+	return added.Transaction, abortedOffsets
+}
+
+func (r *Replica) applyBegin(entry *raft.Entry) {
+	begun, abortedOffsets := r.state.open.applyBegin(entry)
+	if abortedOffsets.Start < abortedOffsets.End { // The leader has checked that the insertion succeeds.
+		r.state.Aborted.TryInsertTransaction(begun.ProducerID, abortedOffsets.Start, abortedOffsets.End-1)
+	}
+	if r.firstUnappliedOffset != nil {
+		r.salvage.noteBegin(begun, r.state.NextOffset)
+	}
 }
 
 // proposedTransactions is the leader's view at the end of its log.
@@ -154,6 +171,11 @@ func (t *proposedTransactions) addBatch(data batch.Batch) {
 	if t.open.addBatch(data); data.IsControl() && !data.IsCommitMarker() {
 		t.abortEnd = data.GetNextOffset()
 	}
+}
+
+func (t *proposedTransactions) applyBegin(entry *raft.Entry) {
+	_, abortedOffsets := t.open.applyBegin(entry)
+	t.abortEnd = max(t.abortEnd, abortedOffsets.End)
 }
 
 func (r *Replica) resetProposedTransactions() {
@@ -244,7 +266,7 @@ func (r *Replica) ProposeBegin(transaction Transaction, pageLength int) error {
 	var w wire.Writer
 	transaction.Encode(&w)
 	r.consensus.Propose(raft.Entry{Kind: entryBegin, Data: w.Buffer})
-	r.proposedTransactions.open.addTransaction(OpenTransaction{transaction, noOffset, true})
+	r.proposedTransactions.open.addTransaction(OpenTransaction{Transaction: transaction, firstOffset: noOffset, isVerified: true})
 	return nil
 }
 

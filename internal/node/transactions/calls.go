@@ -17,6 +17,7 @@ const (
 	methodJoin    = "txn.join"    // from a group's leader to the coordinator
 	methodMarker  = "txn.marker"  // from the coordinator to a group's leader
 	methodOutcome = "txn.outcome" // from a group's leader to the coordinator
+	methodFence   = "txn.fence"   // likewise, from version.Cluster6
 
 	callTimeout   = requestTimeout + time.Second
 	minRetryDelay = 5 * time.Millisecond

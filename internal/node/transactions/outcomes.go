@@ -84,26 +84,30 @@ func isProposedOpen(g *group.Group, term uint64, transaction replica.Transaction
 
 // applyOutcome writes the marker of a transaction that was open in term, unless it is ongoing or has one by now.
 func (s *Service) applyOutcome(g *group.Group, term uint64, transaction replica.Transaction, result outcomeReply, done func(error)) {
-	switch {
-	case result.outcome == outcomeOngoing || !isProposedOpen(g, term, transaction):
+	if result.outcome == outcomeOngoing || !isProposedOpen(g, term, transaction) {
 		done(nil)
+		return
+	}
+	switch open := g.FindProposedTransaction(transaction.ProducerID); {
 	case !s.prepareLeader(g):
 		done(nodeerr.ErrNotLeader)
-	case result.outcome != outcomeCommitBeforeNext || !g.MayHaveLaterRecords(g.FindProposedTransaction(transaction.ProducerID)):
-		s.proposeMarker(g, replica.MarkerProposal{Transaction: transaction, IsCommit: result.outcome != outcomeAbort, CoordinatorEpoch: -1}, done)
-	case g.ProposeSplit(result.next) && result.next.ID != "":
+	case result.outcome == outcomeCommit || result.outcome == outcomeCommitBeforeNext && !g.MayHaveLaterRecords(open):
+		s.proposeMarker(g, replica.MarkerProposal{Transaction: transaction, IsCommit: true, CoordinatorEpoch: -1}, done)
+	case g.ProposeSuccessor(open, result.outcome != outcomeAbort, result.next),
+		result.outcome == outcomeCommitBeforeNext && g.ProposeSplit(result.next) && result.next.ID != "":
 		g.MarkDirty()
 		done(nil)
 	default:
-		s.proposeMarker(g, replica.MarkerProposal{Transaction: transaction, CoordinatorEpoch: -1}, done)
+		g.MarkDirty() // a split may have left a transaction without an ID
+		s.abortOpenTransaction(g, transaction.ProducerID, done)
 	}
 }
 
 // resolveEarlierTransaction reports whether a recovery has left a transaction of the producer open that precedes next, and may
-// have committed. If so, it asks for the outcome and applies it. The request for next must be repeated after done.
+// have committed or have records of next. If so, it asks for the outcome and applies it. The request for next must be repeated after done.
 func (s *Service) resolveEarlierTransaction(g *group.Group, next replica.Transaction, done func()) (isStarted bool) {
 	open := g.FindProposedTransaction(next.ProducerID)
-	if open == nil || open.ID == "" || open.Serial >= next.Serial {
+	if open == nil || open.ID == "" && !s.needsFence(g, open) || open.Serial >= next.Serial {
 		return false
 	}
 	earlier, term, deadline := open.Transaction, g.GetTerm(), s.Now()+outcomeRetryDelay

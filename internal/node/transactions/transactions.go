@@ -91,6 +91,7 @@ func (s *Service) RegisterHandlers() {
 	s.Calls.RegisterHandler(methodJoin, s.serveJoin)
 	s.Calls.RegisterHandler(methodMarker, s.serveMarker)
 	s.Calls.RegisterHandler(methodOutcome, s.serveOutcome)
+	s.Calls.RegisterHandler(methodFence, s.serveFence)
 }
 
 // TickTransactions follows leadership, and ends what has timed out. It also runs on an idle node.
