@@ -233,6 +233,7 @@ func (c *call) selectMetadataTopics(t *topology, request *kmsg.MetadataRequest) 
 		result := metadataTopic{name: requested.Topic, requestedID: requested.TopicID}
 		var topic *controller.Topic
 		if requested.TopicID != [16]byte{} || requested.Topic == nil {
+			result.name = nil // Java sends "" beside the ID, and would cache that as the topic's name
 			if topic = t.catalog.GetTopicByID(requested.TopicID); topic == nil {
 				result.err = &localAbsence{id: &requested.TopicID}
 			} else {
