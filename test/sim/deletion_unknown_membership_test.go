@@ -6,12 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 )
 
 // Only a group's leader announces its voters, so a restarted metadata leader does not know those of a leaderless group.
-// Its deletion then needs the confirmation of every node, instead of a majority of the voters.
+// It must ask them, or its deletion would need the confirmation of every node instead of a majority of the voters.
 func TestDeletionWithoutAnAnnouncedMembershipFreesTheName(t *testing.T) {
 	t.Parallel()
 	runScenario(t, 7, 3, func(s *scenario) {
@@ -35,10 +34,7 @@ func TestDeletionWithoutAnAnnouncedMembershipFreesTheName(t *testing.T) {
 		for _, voter := range s.followers {
 			require.Nil(t, voter.getReplica(dataGroup), "the deletion returned %v", deletionError)
 		}
-		expectedtest.RequireFailure(t, s.executeOn(metadataLeader, createCommand), "may still acknowledge appends")
-
-		dead.start()
-		s.scheduler.RunFor(15 * time.Second)
 		require.NoError(t, s.executeOn(metadataLeader, createCommand))
+		dead.start()
 	})
 }

@@ -74,6 +74,7 @@ func (s *Service) StartMetadata() {
 	})
 	s.Calls.RegisterHandler(methodStoreSettings, s.handleSettingsUpdate)
 	s.Calls.RegisterHandler(methodConfirmDeletion, s.confirmDeletion)
+	s.Calls.RegisterHandler(methodReportMemberships, s.serveMembershipReports)
 	s.Calls.RegisterHandler(methodBootstrapGroup, s.serveGroupBootstrap)
 	s.Calls.RegisterHandler(methodGetCatalogEnd, s.serveCatalogEnd)
 	s.Calls.RegisterHandler(methodConfirmLeaders, s.serveLeaderConfirmations)
@@ -101,12 +102,13 @@ func (s *Service) serveCommand(payload []byte, reply func([]byte)) {
 	s.runCommand(payload, nil, reply)
 }
 
-// runCommand queues a deletion a second time, with the reachability of the nodes, so that the probe delays no other command.
-func (s *Service) runCommand(payload []byte, reachability map[ids.Node]bool, reply func([]byte)) {
+// runCommand queues a deletion a second time, with the result of its probe, so that the probe delays no other command.
+func (s *Service) runCommand(payload []byte, probe *deletionProbe, reply func([]byte)) {
 	var deletion *controller.Deletion
+	var probedName string
 	var changesAccess, revokesAccess, revokesCertificates, needsProbe, isRevokeAll, isUnfinished bool
 	submitCommand := s.admitCommand
-	if reachability != nil {
+	if probe != nil {
 		submitCommand = s.enqueueCommand
 	}
 	submitCommand(func(catalog *controller.Catalog, view controller.View) ([]batch.Record, *controller.Error) {
@@ -116,8 +118,12 @@ func (s *Service) runCommand(payload []byte, reachability map[ids.Node]bool, rep
 				Code: controller.CodeInvalid, Message: fmt.Sprintf("malformed command: %v", err),
 			}
 		}
-		if needsProbe = command.DeleteTopic != nil && reachability == nil; needsProbe {
+		if needsProbe = command.DeleteTopic != nil && probe == nil; needsProbe {
+			probedName = command.DeleteTopic.Name
 			return nil, nil
+		}
+		if probe != nil {
+			view = probe.completeView(view)
 		}
 		if refusal := cmp.Or(catalog.AuthorizeCommand(&command.Command), s.userPause.checkCommand(&command.Command)); refusal != nil {
 			return nil, refusal
@@ -139,7 +145,7 @@ func (s *Service) runCommand(payload []byte, reachability map[ids.Node]bool, rep
 		switch deleted := command.DeleteTopic; {
 		case deleted == nil || command.ValidateOnly:
 		case len(records) > 0:
-			if refusal := catalog.CheckDeletionReachesGroups(view, deleted.Name, reachability); refusal != nil {
+			if refusal := catalog.CheckDeletionReachesGroups(view, deleted.Name, probe.hasAnswered); refusal != nil {
 				return nil, refusal
 			}
 			deletion = new(deleted.BuildDeletion(catalog, view))
@@ -156,7 +162,7 @@ func (s *Service) runCommand(payload []byte, reachability map[ids.Node]bool, rep
 			result = commandReply{IsUnavailable: true}
 		}
 		if needsProbe {
-			s.probeNodes(func(probed map[ids.Node]bool) { s.runCommand(payload, probed, reply) })
+			s.probeForDeletion(probedName, func(probed *deletionProbe) { s.runCommand(payload, probed, reply) })
 			return
 		}
 		if changesAccess && !result.IsUnavailable && !result.IsUnknown {
