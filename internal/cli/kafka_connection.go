@@ -43,6 +43,7 @@ func openKafkaConnection(ctx context.Context, dial func(context.Context) (net.Co
 	}
 	conn := newKafkaConnection(socket, transfers)
 	ctx, conn.stopProbes = context.WithCancel(context.WithoutCancel(ctx))
+	go conn.watchSendProgress(ctx, func() sendProgress { return inspectSocket(socket, getSocketSendProgress) })
 	go conn.runProbes(ctx, dial)
 	go conn.detectConnectionLoss(ctx, dial)
 	return conn, nil

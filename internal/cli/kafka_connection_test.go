@@ -247,10 +247,18 @@ func TestWriteOutlastsTheSendBufferOfAVerySlowLink(t *testing.T) {
 				time.Sleep(20 * time.Second)
 			}
 		})
-		conn := newKafkaConnection(socket, &transferMonitor{})
+		conn, startTime := newKafkaConnection(socket, &transferMonitor{}), time.Now()
+		go conn.watchSendProgress(t.Context(), func() sendProgress {
+			const bytesPerSecond = 64 << 10 / 20
+			return sendProgress{acknowledgedBytes: uint64(min(time.Since(startTime).Seconds(), 20) * bytesPerSecond), hasBacklog: true}
+		})
 		require.NoError(t, conn.SetWriteDeadline(time.Now().Add(10*time.Second)))
 		_, err := conn.Write(make([]byte, 128<<10))
-		expectedtest.RequireFailure(t, err, "i/o timeout")
+		require.NoError(t, err)
+
+		_, err = conn.Write(make([]byte, 128<<10)) // the peer acknowledges nothing more
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.Less(t, time.Since(startTime), time.Minute)
 	})
 }
 

@@ -81,20 +81,45 @@ func (c *kafkaConnection) probeNode(ctx context.Context, dial func(context.Conte
 }
 
 // isRetransmitting reports whether a TCP retransmission timeout has expired since the peer last acknowledged data.
-func isRetransmitting(conn net.Conn) (hasRetransmits bool) {
+func isRetransmitting(conn net.Conn) bool { return inspectSocket(conn, hasSocketRetransmits) }
+
+// inspectSocket returns the zero value unless conn is an open TCP connection, with or without TLS.
+func inspectSocket[T any](conn net.Conn, inspect func(descriptor int) T) (result T) {
 	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
 		conn = tlsConn.NetConn()
 	}
 	tcpConn, isTCP := conn.(*net.TCPConn)
 	if !isTCP {
-		return false
+		return result
 	}
 	if socket, err := tcpConn.SyscallConn(); err == nil {
 		_ = socket.Control(func(descriptor uintptr) { // fails only on a closed connection
-			hasRetransmits = hasSocketRetransmits(int(descriptor))
+			result = inspect(int(descriptor))
 		})
 	}
-	return hasRetransmits
+	return result
+}
+
+// sendProgress is the kernel's state of a connection's output.
+type sendProgress struct {
+	acknowledgedBytes uint64
+	hasBacklog        bool // bytes are unsent or unacknowledged
+}
+
+// watchSendProgress counts the TCP acknowledgement of a backlog as progress, until ctx ends. Linux accepts writes in steps of
+// up to 64 KiB and buffers the last of them, and each can take longer than the idle timeout.
+func (c *kafkaConnection) watchSendProgress(ctx context.Context, getProgress func() sendProgress) {
+	for previous := getProgress(); retry.Sleep(ctx, probeInterval); {
+		current := getProgress()
+		if startTime, _ := c.requests.getSlowRequest(); !startTime.IsZero() && previous.hasBacklog &&
+			current.acknowledgedBytes > previous.acknowledgedBytes {
+			c.requests.recordActivity()
+			c.readDeadline.renewDeadline(startTime)
+			c.writeDeadline.renewDeadline(startTime)
+			c.transfers.recordProgress(startTime)
+		}
+		previous = current
+	}
 }
 
 // requestQueue tracks the unanswered requests of a connection, which a node answers in order.

@@ -25,5 +25,7 @@ The load took 25 s at 10 Mbit/s, against 3 s with 0.3.0, until `produce` [compre
 **Tests:** `TestProduceAndConsumeCrossAVerySlowLink`, `TestEndlessRetriesOverASlowLinkTimeOut`, `TestStalledTransferTimesOut`,
 `TestProgressDoesNotUndoACancellation`.
 
-**Open:** At 128 kbit/s to five nodes, `produce` loaded 1 MB but exited with 1 on 2 MB, as 0.3.0 does with incompressible lines. The likely cause is
-that Linux accepts writes in steps of up to 64 KiB, which then take longer than the idle timeout. Expected failure: `TestWriteOutlastsTheSendBufferOfAVerySlowLink`.
+**Second cause:** Below about 40 kbit/s for each node, `produce` still exited with 1. Linux accepts writes in steps of up to 64 KiB, which then take longer than the idle timeout.
+
+**Second fix:** Bytes of a backlog that the TCP peer acknowledges count as progress too. At 16 kbit/s, 400 KB failed after 32 s before, and now arrive in 228 s (one run each).
+A proxy acknowledges early and macOS has no such counter, so the earlier limit stays there. `TestWriteOutlastsTheSendBufferOfAVerySlowLink` shows it.
