@@ -8,23 +8,34 @@ import (
 
 const (
 	pooledBufferBytes = 1 << 20
-	minPooledBytes    = 32 << 10 // a smaller buffer costs less to allocate than a pool miss does
+	// smallBufferBytes has a pool of its own, because a miss in the other costs more than such a request. The sync of a quiet
+	// replica needs five of them.
+	smallBufferBytes = 32 << 10
 )
 
 type pooledBuffer struct{ bytes []byte }
 
-var bufferPool = sync.Pool{New: func() any { return &pooledBuffer{vfs.NewUninitializedBuffer(pooledBufferBytes)} }}
+var (
+	bufferPool      = sync.Pool{New: func() any { return &pooledBuffer{vfs.NewUninitializedBuffer(pooledBufferBytes)} }}
+	smallBufferPool = sync.Pool{New: func() any { return &pooledBuffer{vfs.NewUninitializedBuffer(smallBufferBytes)} }}
+)
 
 // acquireBuffer returns an aligned buffer of at least size bytes, with arbitrary content.
 func acquireBuffer(size int) *pooledBuffer {
-	if size < minPooledBytes || size > pooledBufferBytes {
+	if size <= smallBufferBytes {
+		return smallBufferPool.Get().(*pooledBuffer)
+	}
+	if size > pooledBufferBytes {
 		return &pooledBuffer{vfs.NewUninitializedBuffer(size)}
 	}
 	return bufferPool.Get().(*pooledBuffer)
 }
 
 func (b *pooledBuffer) release() {
-	if len(b.bytes) == pooledBufferBytes {
+	switch len(b.bytes) {
+	case smallBufferBytes:
+		smallBufferPool.Put(b)
+	case pooledBufferBytes:
 		bufferPool.Put(b)
 	}
 }
