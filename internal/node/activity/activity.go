@@ -85,19 +85,12 @@ func (s *Scheduler) ActivateReplicas() {
 // DeactivateReplicas follows all periodic work on the replicas.
 func (s *Scheduler) DeactivateReplicas() {
 	s.visitTime = s.Now()
-	// Only active replicas are synced to release memory, so they must hold most of it.
-	freeBytes := s.Limits.UnsyncedBytes/2 - s.Groups.GetIdleTotals().UnsyncedBytes
 	s.Groups.DeactivateGroups(func(g *group.Group) (time.Duration, group.IdleTotals) {
 		deadline, _ := s.getDeadline(g)
-		if deadline <= s.Now() || g.IsPinOld() {
+		if deadline <= s.Now() || g.IsPinOld() && !s.Flusher.IsSyncQueued(g) {
 			return 0, group.IdleTotals{}
 		}
-		totals := s.computeTotals(g)
-		if totals.UnsyncedBytes > freeBytes {
-			return 0, group.IdleTotals{}
-		}
-		freeBytes -= totals.UnsyncedBytes
-		return deadline, totals
+		return deadline, s.computeTotals(g)
 	})
 }
 
@@ -122,6 +115,9 @@ func (s *Scheduler) computeTotals(g *group.Group) group.IdleTotals {
 	totals := group.IdleTotals{
 		UnsyncedBytes: s.Flusher.CountUnsyncedBytes(g), RebaseBytes: s.Flusher.CountRebaseBytes(g),
 		ProducerBytes: g.GetProducerBytes(), ProducerTableBytes: g.GetProducerTableBytes(),
+	}
+	if s.Flusher.IsSyncQueued(g) {
+		totals.SyncQueuedBytes = totals.UnsyncedBytes
 	}
 	if g.LedTerm != 0 {
 		totals.LeaderCount, totals.LeaderByteRate = 1, int64(g.ByteRate.PerSecond)

@@ -65,6 +65,7 @@ type Groups interface {
 type Flusher interface {
 	CountRebaseBytes(g *group.Group) int64
 	CountUnsyncedBytes(g *group.Group) int64
+	IsSyncQueued(g *group.Group) bool
 }
 
 // Metadata is implemented by metadata.Service.

@@ -14,7 +14,6 @@ const (
 	// can be due at once, and each costs several disk operations however little it writes; see journal/aged-syncs.md.
 	agedSyncInterval = 10 * time.Millisecond
 	// Those syncs do not wait while idle and waiting replicas hold more than Limits.UnsyncedBytes divided by quietMemoryDivisor.
-	// At twice that size, replicas can no longer become idle.
 	quietMemoryDivisor = 4
 )
 

@@ -42,6 +42,7 @@ type Disk interface {
 // Groups is implemented by group.Table.
 type Groups interface {
 	GetIdleTotals() group.IdleTotals
+	ListGroups() []*group.Group
 }
 
 // Stores is implemented by stores.Manager.

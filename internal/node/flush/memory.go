@@ -7,13 +7,16 @@ import (
 	"pacelog/internal/node/group"
 )
 
+// A pass over the idle replicas selects Limits.UnsyncedBytes divided by idleSelectionDivisor beyond the excess, so that it is rare.
+const idleSelectionDivisor = 16
+
 // unsyncedMemory adds up, in each tick, the committed batches that must stay in memory until a sync. The WAL's size
 // does not bound them closely, because it holds entries compressed.
 type unsyncedMemory struct {
 	totalBytes  int64
 	rebaseBytes int64
-	// candidates have such batches and no sync in progress. candidateBytes is their part of totalBytes, and that of
-	// the idle replicas.
+	// candidates are active, have such batches and wait for no sync. candidateBytes is their part of totalBytes, and that of
+	// the idle replicas that wait for none.
 	candidates     []syncCandidate
 	candidateBytes int64
 	// quietBytes is the part of the idle replicas, and of those that wait for the start time of an aged sync.
@@ -46,21 +49,43 @@ func (q *Flusher) CountRebaseBytes(g *group.Group) int64 {
 }
 
 func (q *Flusher) countUnsyncedMemory(g *group.Group) {
-	f, m := getState(g), &q.unsynced
+	m := &q.unsynced
 	size := q.CountUnsyncedBytes(g)
 	m.totalBytes += size
 	m.rebaseBytes += min(size, int64(q.Limits.CopyBytes))
 	q.cache.addGroup(g, int64(g.GetRecentBytes()-g.GetOptionalBytes())-size)
-	if size > 0 && !f.needsSync && !f.isSyncQueued {
-		m.candidates = append(m.candidates, syncCandidate{g, size, float64(size) * (q.Now() - f.syncTime).Seconds()})
+	if q.addCandidate(g, size) {
 		m.candidateBytes += size
 	}
+}
+
+func (q *Flusher) addCandidate(g *group.Group, size int64) (isAdded bool) {
+	f := getState(g)
+	if isAdded = size > 0 && !f.needsSync && !f.isSyncQueued; isAdded {
+		q.unsynced.candidates = append(q.unsynced.candidates, syncCandidate{g, size, float64(size) * (q.Now() - f.syncTime).Seconds()})
+	}
+	return isAdded
+}
+
+// addIdleCandidates acts only if there is an excess, and the idle ones hold over half of Limits.UnsyncedBytes. It returns the bytes that may stay.
+func (q *Flusher) addIdleCandidates() (maxBytes int64) {
+	maxBytes = q.Limits.UnsyncedBytes
+	if idle := q.Groups.GetIdleTotals(); q.unsynced.candidateBytes <= maxBytes || idle.UnsyncedBytes-idle.SyncQueuedBytes <= maxBytes/2 {
+		return maxBytes
+	}
+	for _, g := range q.Groups.ListGroups() {
+		if g.IsIdle() {
+			q.addCandidate(g, g.GetCountedTotals().UnsyncedBytes)
+		}
+	}
+	return maxBytes - maxBytes/idleSelectionDivisor
 }
 
 // SyncForMemory follows the calls of TickFlush. It syncs replicas until the others fit Limits.UnsyncedBytes, and
 // drops synced batches beyond Limits.CachedBytes.
 func (q *Flusher) SyncForMemory() {
-	for _, candidate := range q.unsynced.selectExcess(q.Limits.UnsyncedBytes) {
+	maxBytes := q.addIdleCandidates()
+	for _, candidate := range q.unsynced.selectExcess(maxBytes) {
 		q.SyncEverything(candidate.group)
 	}
 	clear(q.unsynced.candidates)

@@ -55,6 +55,7 @@ func (q *Flusher) SyncEverything(g *group.Group) {
 	}
 	if !q.hasSyncSlot() {
 		f.isSyncQueued, q.syncWaiting = true, append(q.syncWaiting, g)
+		g.CountQueuedSync()
 		return
 	}
 	if len(f.writes) == 0 {
@@ -74,6 +75,9 @@ func (q *Flusher) SyncEverything(g *group.Group) {
 	q.FlushEverything(g)
 }
 
+// IsSyncQueued reports that the replica waits for a slot, which will activate it. It needs no other work for its batches or its pin.
+func (q *Flusher) IsSyncQueued(g *group.Group) bool { return getState(g).isSyncQueued }
+
 // RequestNamedSnapshot starts one sync at the next tick, unless the named producers are saved. A backfill makes records
 // durable without a sync of the flush, and a recovery from them needs their producers.
 func (q *Flusher) RequestNamedSnapshot(g *group.Group) { getState(g).isSnapshotDue = true }
@@ -83,6 +87,7 @@ func (q *Flusher) StartSyncs() {
 	for q.hasSyncSlot() && len(q.syncWaiting) > 0 {
 		g := q.syncWaiting[0]
 		q.syncWaiting, getState(g).isSyncQueued = q.syncWaiting[1:], false
+		g.Activate()
 		q.SyncEverything(g)
 	}
 	q.startSyncBatch()

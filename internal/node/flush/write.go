@@ -82,8 +82,9 @@ type groupState struct {
 // ResetFlushBacklog precedes the calls of TickFlush for all active replicas, which add up queuedBytes and unsynced.
 func (q *Flusher) ResetFlushBacklog() {
 	idle := q.Groups.GetIdleTotals()
+	candidateBytes := idle.UnsyncedBytes - idle.SyncQueuedBytes
 	q.queuedBytes, q.unsynced = 0, unsyncedMemory{
-		totalBytes: idle.UnsyncedBytes, candidateBytes: idle.UnsyncedBytes, quietBytes: idle.UnsyncedBytes, rebaseBytes: idle.RebaseBytes,
+		totalBytes: idle.UnsyncedBytes, candidateBytes: candidateBytes, quietBytes: candidateBytes, rebaseBytes: idle.RebaseBytes,
 		candidates: q.unsynced.candidates[:0],
 	}
 	q.copiedBytes = 0

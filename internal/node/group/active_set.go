@@ -27,6 +27,7 @@ type IdleTotals struct {
 	LeaderCount        int
 	LeaderByteRate     int64
 	UnsyncedBytes      int64
+	SyncQueuedBytes    int64 // the part of UnsyncedBytes whose replicas wait for a sync
 	RebaseBytes        int64
 	ProducerBytes      int
 	ProducerTableBytes int
@@ -37,6 +38,7 @@ func (t *IdleTotals) Add(other IdleTotals, sign int) {
 	t.LeaderCount += sign * other.LeaderCount
 	t.LeaderByteRate += int64(sign) * other.LeaderByteRate
 	t.UnsyncedBytes += int64(sign) * other.UnsyncedBytes
+	t.SyncQueuedBytes += int64(sign) * other.SyncQueuedBytes
 	t.RebaseBytes += int64(sign) * other.RebaseBytes
 	t.ProducerBytes += sign * other.ProducerBytes
 	t.ProducerTableBytes += sign * other.ProducerTableBytes
@@ -61,6 +63,7 @@ type idleTimer struct {
 	tickDeadline time.Duration // of consensus, which needs no other periodic work
 	sweepTick    uint64
 	pin          walwriter.Pin
+	isSyncQueued bool // so an old pin is no reason to activate the replica
 	group        *Group
 }
 
@@ -137,6 +140,15 @@ func (t *Table) GetIdleTotals() (totals IdleTotals) {
 // GetCountedTotals returns an idle replica's part of GetIdleTotals.
 func (g *Group) GetCountedTotals() IdleTotals { return g.activity.totals }
 
+// CountQueuedSync follows the queueing of a sync, which leaves an idle replica idle.
+func (g *Group) CountQueuedSync() {
+	if s, totals := &g.getShard().activity, &g.activity.totals; g.activity.isIdle {
+		s.totals.SyncQueuedBytes += totals.UnsyncedBytes - totals.SyncQueuedBytes
+		totals.SyncQueuedBytes = totals.UnsyncedBytes
+		s.timers[g.activity.timerIndex].isSyncQueued = true
+	}
+}
+
 // ExpireTimers activates the replicas whose deadline or sweep has come, and up to maxPinCount of those that keep more of the WAL
 // than its target.
 func (t *Table) ExpireTimers(maxPinCount int) {
@@ -145,7 +157,7 @@ func (t *Table) ExpireTimers(maxPinCount int) {
 	for _, s := range t.shards {
 		for index := len(s.activity.timers) - 1; index >= 0; index-- {
 			timer := &s.activity.timers[index]
-			isPinOld := timer.pin.Position < minPosition && maxPinCount > 0
+			isPinOld := timer.pin.Position < minPosition && !timer.isSyncQueued && maxPinCount > 0
 			if isPinOld {
 				maxPinCount--
 			}
@@ -199,7 +211,7 @@ func (t *Table) DeactivateGroups(getDeadline func(*Group) (time.Duration, IdleTo
 			}
 			sweepTick := tickCount + period - (tickCount+uint64(g.ID))%period
 			g.activity.isIdle, g.activity.timerIndex = true, len(s.timers)
-			s.timers, s.isChanged = append(s.timers, idleTimer{deadline, tickDeadline, sweepTick, g.Pin, g}), true
+			s.timers, s.isChanged = append(s.timers, idleTimer{deadline, tickDeadline, sweepTick, g.Pin, g.activity.totals.SyncQueuedBytes > 0, g}), true
 			s.totals.Add(g.activity.totals, 1)
 			if !g.activity.hasRate && !g.hasZeroRate() {
 				g.activity.hasRate, t.active.ratedGroups = true, append(t.active.ratedGroups, g)
