@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"fmt"
+	"hash/fnv"
 	"runtime"
 	"strconv"
 	"strings"
@@ -14,7 +15,6 @@ import (
 
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/node"
 )
 
@@ -169,7 +169,7 @@ func TestLoadedAssignmentsFitTheMemoryLimit(t *testing.T) {
 }
 
 func TestLoadedOffsetsFitTheMemoryLimit(t *testing.T) {
-	const groupCount, partitionCount, chargedBytesPerOffset = 100, 200, 128
+	const groupCount, partitionCount, chargedBytesPerOffset = 1000, 200, 128 // a server without offsets takes 0.8 MB
 	h := startHarness(t)
 	h.createTopic("wide", partitionCount, nil)
 	c := h.newConsumer()
@@ -182,7 +182,38 @@ func TestLoadedOffsetsFitTheMemoryLimit(t *testing.T) {
 		c.send(request)
 		requireCode(t, nil, c.finishCommit())
 	}
-	expectedtest.RequireFailure(t, h.checkLoadedBytes(groupCount, groupCount*partitionCount*chargedBytesPerOffset), "over half of the stored state")
+	require.NoError(t, h.checkLoadedBytes(groupCount, groupCount*partitionCount*chargedBytesPerOffset))
+}
+
+func TestSmallOffsetMetadataBeyondItsBudgetStaysInTheLog(t *testing.T) {
+	const groupCount, partitionCount, metadataBytes, chargedBytesPerOffset = 500, 200, 64, 128 + 64
+	h := startHarness(t)
+	h.createTopic("wide", partitionCount, nil)
+	c := h.newConsumer()
+	buildMetadata := func(partition int32) string { return fmt.Sprintf("%0*d", metadataBytes, partition) }
+	request := &kmsg.OffsetCommitRequest{Version: 9, Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "wide"}}}
+	for partition := range int32(partitionCount) {
+		request.Topics[0].Partitions = append(request.Topics[0].Partitions,
+			kmsg.OffsetCommitRequestTopicPartition{Partition: partition, Metadata: new(buildMetadata(partition))})
+	}
+	var groupIDs []string // all in one offsets partition
+	for index := 0; len(groupIDs) < groupCount; index++ {
+		request.Group = strconv.Itoa(index)
+		hash := fnv.New32a()
+		if hash.Write([]byte(request.Group)); hash.Sum32()%16 == 0 {
+			groupIDs = append(groupIDs, request.Group)
+			c.send(request)
+			requireCode(t, nil, c.finishCommit())
+		}
+	}
+	require.NoError(t, h.checkLoadedBytes(groupCount, groupCount*partitionCount*chargedBytesPerOffset))
+	for _, groupID := range []string{groupIDs[0], groupIDs[groupCount-1]} {
+		response := exchange[*kmsg.OffsetFetchResponse](c.client, &kmsg.OffsetFetchRequest{Version: 7, Group: groupID})
+		require.Len(t, response.Topics[0].Partitions, partitionCount)
+		for _, result := range response.Topics[0].Partitions {
+			require.Equal(t, buildMetadata(result.Partition), *result.Metadata)
+		}
+	}
 }
 
 func TestLargeSubscriptionsSurviveCoordinatorChanges(t *testing.T) {

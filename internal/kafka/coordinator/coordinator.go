@@ -247,7 +247,7 @@ func (c *Coordinator) VisitCommittedOffsets(visit func(groupID, topic string, pa
 		p.mutex.Lock()
 		if p.isLoaded {
 			for _, groupID := range slices.Sorted(maps.Keys(p.groups)) {
-				for key, offset := range p.groups[groupID].offsets {
+				for key, offset := range p.groups[groupID].offsets.iterateOffsets() {
 					if !offset.isFallback() && !offset.isOrphaned(catalog) {
 						visit(groupID, key.topic, key.partition, offset.offset)
 					}

@@ -48,7 +48,7 @@ func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, isClosedB
 // checkTopics returns the error code of an existing topic that has an offset and fails checkTopic, or 0.
 func (g *group) checkTopics(checkTopic TopicCheck) int16 {
 	catalog := g.partition.node.GetCatalog()
-	for key, offset := range g.offsets {
+	for key, offset := range g.offsets.iterateOffsets() {
 		if code := checkTopic(key.topic); code != 0 && !offset.isOrphaned(catalog) {
 			return code
 		}

@@ -61,7 +61,7 @@ func (g *group) expireOffsets(emptyRetention time.Duration) {
 	catalog := g.partition.node.GetCatalog()
 	lastUse, retention := max(g.stateTime.UnixMilli(), catalog.Restore.FinishMillis), emptyRetention
 	var obsolete []topicPartition
-	for key, offset := range g.offsets {
+	for key, offset := range g.offsets.iterateOffsets() {
 		lastUse, retention = max(lastUse, offset.commitMillis), offsetRetention
 		if catalog.IsDeleted(offset.logGroup) { // an undeletion needs the offsets of a hidden topic
 			obsolete = append(obsolete, key)

@@ -54,8 +54,8 @@ type group struct {
 	// stateEmpty, stateStable or stateDead.
 	consumers *consumerMembership
 
-	offsets  map[topicPartition]committedOffset // committed only
-	isStored bool                               // the log may hold a record of its state
+	offsets  offsetTable // committed only
+	isStored bool        // the log may hold a record of its state
 	// unstableCounts has the offsets that open transactions may replace. They count as pending writes.
 	unstableCounts map[topicPartition]int
 	// pendingDeletionCount counts the unfinished writes of tombstones. They exclude transactional writes, because the
@@ -70,7 +70,7 @@ func (p *offsetsPartition) ensureGroup(id string) *group {
 	if g == nil {
 		g = &group{
 			partition: p, id: id, state: stateEmpty,
-			offsets: map[topicPartition]committedOffset{}, classicMembership: newClassicMembership(),
+			classicMembership: newClassicMembership(),
 		}
 		p.groups[id] = g
 		g.addBytes(groupOverheadBytes)
@@ -95,7 +95,7 @@ func (g *group) getStateName() string {
 
 // removeIfUnused drops a consumer group that has nothing in memory or in the log.
 func (g *group) removeIfUnused() {
-	if !g.isStored && g.countMembers()+len(g.invitedMembers)+len(g.offsets)+g.pendingWriteCount == 0 && g.partition.groups[g.id] == g {
+	if !g.isStored && g.countMembers()+len(g.invitedMembers)+g.offsets.count+g.pendingWriteCount == 0 && g.partition.groups[g.id] == g {
 		g.addBytes(-g.usedBytes)
 		delete(g.partition.groups, g.id)
 	}
@@ -121,7 +121,7 @@ func (g *group) checkMemberRoom(byteCount int) int16 {
 	switch {
 	case g.hasRoom(byteCount):
 		return 0
-	case g.usedBytes+byteCount > maxGroupBytes || len(g.offsets)+g.countMembers() == 0:
+	case g.usedBytes+byteCount > maxGroupBytes || g.offsets.count+g.countMembers() == 0:
 		return kerr.GroupMaxSizeReached.Code
 	case g.partition.hasRoom(byteCount - rebalanceReserveBytes):
 		return 0

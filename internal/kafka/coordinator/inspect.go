@@ -55,7 +55,7 @@ func (g *group) buildDetail(catalog *controller.Catalog) api.ConsumerGroupDetail
 			}
 		}
 	}
-	for key, committed := range g.offsets {
+	for key, committed := range g.offsets.iterateOffsets() {
 		if committed.offset < 0 || committed.isFallback() || committed.isOrphaned(catalog) {
 			continue
 		}

@@ -21,7 +21,7 @@ func (p *offsetsPartition) readLog() error {
 	if err != nil {
 		return err
 	}
-	p.groups, p.usedBytes = map[string]*group{}, 0
+	p.groups, p.usedBytes, p.metadataBytes = map[string]*group{}, 0, 0
 	p.transactions = openTransactions{byProducer: map[int64]map[pendingKey]committedOffset{}}
 	offset := position.LogStart
 	// Below the stable end, compaction may have purged the markers, so the node must leave out the aborted batches. A

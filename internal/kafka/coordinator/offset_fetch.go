@@ -120,13 +120,13 @@ func (g *group) selectOffsets(topics []kmsg.OffsetFetchRequestGroupTopic, checkT
 	}
 	catalog, offsets := g.partition.node.GetCatalog(), map[topicPartition]committedOffset{}
 	if topics == nil {
-		maps.Copy(offsets, g.offsets)
+		maps.Insert(offsets, g.offsets.iterateOffsets())
 	}
-	_, hasWildcardFallback := g.offsets[wildcardFallbackKey]
+	_, hasWildcardFallback := g.offsets.findOffset(wildcardFallbackKey)
 	for _, topic := range topics {
 		for _, partition := range topic.Partitions {
 			key := topicPartition{topic.Topic, partition}
-			offset, exists := g.offsets[key]
+			offset, exists := g.offsets.findOffset(key)
 			// A commit since the restore for a log group unknown here is for a recreated topic, which needs no fallback.
 			isCatalogBehind := offset.logGroup >= catalog.NextGroup && !catalog.Restore.HasTime(offset.commitMillis)
 			if fallback, isNeeded := g.findFallback(catalog, key); isNeeded && hasWildcardFallback && !isCatalogBehind {

@@ -15,7 +15,10 @@ const (
 	// maxResidentMetadataBytes is the most metadata of an offset that stays in memory. A node may have to load every
 	// offsets partition, and their limits add up to more than its memory.
 	maxResidentMetadataBytes = 64
-	metadataReadBytes        = 64 << 10
+	// maxPartitionMetadataBytes bounds the sum for one offsets partition, with metadataOverheadBytes for each offset.
+	maxPartitionMetadataBytes = 2 << 20
+	metadataOverheadBytes     = 80
+	metadataReadBytes         = 64 << 10
 )
 
 // loadMetadata reads the metadata that only the log holds into offsets, or returns an error code. The caller does not

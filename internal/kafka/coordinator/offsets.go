@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"pacelog/internal/batch"
@@ -42,7 +40,7 @@ func countOffsetBytes(key topicPartition, offset committedOffset) int {
 }
 
 func (g *group) getOffsetBytes(key topicPartition) int {
-	if offset, exists := g.offsets[key]; exists {
+	if offset, exists := g.offsets.findOffset(key); exists {
 		return countOffsetBytes(key, offset)
 	}
 	return 0
@@ -50,28 +48,47 @@ func (g *group) getOffsetBytes(key topicPartition) int {
 
 func (o committedOffset) evictLargeMetadata() committedOffset {
 	if len(o.metadata) > maxResidentMetadataBytes {
-		o.metadata, o.evictedBytes = "", int32(len(o.metadata))
+		return o.evictMetadata()
 	}
 	return o
 }
 
+func (o committedOffset) evictMetadata() committedOffset {
+	o.metadata, o.evictedBytes = "", o.evictedBytes+int32(len(o.metadata))
+	return o
+}
+
+// countResidentBytes returns the memory that the offset's metadata takes.
+func (o committedOffset) countResidentBytes() int {
+	if o.metadata == "" {
+		return 0
+	}
+	return metadataOverheadBytes + len(o.metadata)
+}
+
 // setOffsetIfNewer lets the later record win, as in compaction, although a transaction's offsets take effect at its marker.
 func (g *group) setOffsetIfNewer(key topicPartition, offset committedOffset, recordOffset int64) {
-	if recordOffset >= g.offsets[key].recordOffset {
+	if recordOffset >= g.offsets.getOffset(key).recordOffset {
 		g.setOffset(key, offset, recordOffset)
 	}
 }
 
 func (g *group) setOffset(key topicPartition, offset committedOffset, recordOffset int64) {
-	offset = offset.evictLargeMetadata()
-	offset.recordOffset, offset.awaitedCommitTime = recordOffset, max(offset.awaitedCommitTime, g.offsets[key].awaitedCommitTime)
+	p, previous := g.partition, g.offsets.getOffset(key)
+	p.metadataBytes -= previous.countResidentBytes()
+	if offset = offset.evictLargeMetadata(); p.metadataBytes+offset.countResidentBytes() > maxPartitionMetadataBytes {
+		offset = offset.evictMetadata()
+	}
+	p.metadataBytes += offset.countResidentBytes()
+	offset.recordOffset, offset.awaitedCommitTime = recordOffset, max(offset.awaitedCommitTime, previous.awaitedCommitTime)
 	g.addBytes(countOffsetBytes(key, offset) - g.getOffsetBytes(key))
-	g.offsets[key] = offset
+	g.offsets.putOffset(key, offset)
 }
 
 func (g *group) deleteOffset(key topicPartition) {
+	g.partition.metadataBytes -= g.offsets.getOffset(key).countResidentBytes()
 	g.addBytes(-g.getOffsetBytes(key))
-	delete(g.offsets, key)
+	g.offsets.removeOffset(key)
 }
 
 func (g *group) encodeOffsetTombstones(keys []topicPartition) []batch.Record {
@@ -96,7 +113,7 @@ func (g *group) writeOffsetDeletion(keys []topicPartition) <-chan int16 {
 
 // writeDeletion deletes a consumer group that is empty and has no pending write.
 func (g *group) writeDeletion() <-chan int16 {
-	keys := slices.Collect(maps.Keys(g.offsets))
+	keys := g.offsets.listKeys()
 	g.state = stateDead
 	return g.write(append(g.encodeOffsetTombstones(keys), batch.Record{Key: encodeGroupKey(g.id)}), func(code int16) {
 		g.state = stateEmpty

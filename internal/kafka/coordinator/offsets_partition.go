@@ -33,15 +33,16 @@ type offsetsPartition struct {
 	// subscriptionRead admits one loadSubscriptions at a time.
 	subscriptionRead chan struct{}
 
-	mutex        sync.Mutex
-	isLoaded     bool
-	groups       map[string]*group
-	usedBytes    int
-	diskReserve  reserveAllowance
-	knownLogEnd  int64 // the log is at least this long
-	transactions openTransactions
-	sweepTime    time.Time // when the latest sweep began
-	sweepQueue   []string  // the consumer groups that it has yet to visit
+	mutex         sync.Mutex
+	isLoaded      bool
+	groups        map[string]*group
+	usedBytes     int
+	metadataBytes int // see countResidentBytes
+	diskReserve   reserveAllowance
+	knownLogEnd   int64 // the log is at least this long
+	transactions  openTransactions
+	sweepTime     time.Time // when the latest sweep began
+	sweepQueue    []string  // the consumer groups that it has yet to visit
 }
 
 func newPartition(n Node, logger *slog.Logger, logGroup ids.Group, writes termWrites) *offsetsPartition {

@@ -136,7 +136,7 @@ func (g *group) mayCommitOldPositionWithoutMember(offsets map[topicPartition]com
 				return true
 			}
 		}
-		previous := g.offsets[key]
+		previous := g.offsets.getOffset(key)
 		hasReadTopic := hasCurrentHolder[key.topic] || previous.logGroup == offset.logGroup && previous.commitMillis >= releaseMillis
 		if !hasReadTopic && g.protocolType == consumerProtocolType && g.partition.node.GetLatestClusterTime().Sub(g.stateTime) < formerMemberPeriod {
 			return true

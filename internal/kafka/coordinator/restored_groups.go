@@ -28,7 +28,7 @@ func (o committedOffset) isFallback() bool { return o.commitMillis == 0 }
 // findFallback returns a fallback offset if the partition is restored and has no committed offset.
 func (g *group) findFallback(catalog *controller.Catalog, key topicPartition) (fallback committedOffset, isNeeded bool) {
 	logGroup := findLogGroup(catalog, key)
-	isCommitted := g.offsets[key].logGroup == logGroup && g.offsets[key].offset >= 0
+	isCommitted := g.offsets.getOffset(key).logGroup == logGroup && g.offsets.getOffset(key).offset >= 0
 	return committedOffset{leaderEpoch: -1, logGroup: logGroup}, logGroup != 0 && !isCommitted && catalog.Restore.HasGroup(logGroup)
 }
 
@@ -103,13 +103,13 @@ func (g *group) listExpiredFallbacks() (keys []topicPartition) {
 	if g.state != stateStable || g.partition.node.GetClusterTime().Sub(g.stateTime) <= fallbackRetention {
 		return nil
 	}
-	for _, offset := range g.offsets {
+	for _, offset := range g.offsets.iterateOffsets() {
 		if !offset.isFallback() {
 			return nil
 		}
 	}
 	subscribedTopics, _ := g.getSubscribedTopics()
-	for key := range g.offsets {
+	for key := range g.offsets.iterateOffsets() {
 		if subscribedTopics[key.topic] || key == wildcardFallbackKey {
 			keys = append(keys, key)
 		}

@@ -2,8 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -22,7 +20,7 @@ func (g *group) shouldEvictSubscriptions() bool {
 	}
 	// The fallback offsets of a restore are made and expired by subscription. They precede any later members in the log.
 	return byteCount > len(g.members)*memberOverheadBytes && !g.hasRestoredMembers(g.partition.node.GetCatalog()) &&
-		!slices.ContainsFunc(slices.Collect(maps.Values(g.offsets)), committedOffset.isFallback)
+		!g.offsets.hasFallback()
 }
 
 // trimAssignment returns an assignment of only m's topics and partitions. They stay in memory for InspectShard and

@@ -134,7 +134,7 @@ type CommitArrival struct {
 // count as stored just before that one. All earlier writes must have been applied.
 func (g *group) dropOvertakenOffsets(offsets map[topicPartition]committedOffset, arrival CommitArrival) {
 	maps.DeleteFunc(offsets, func(key topicPartition, offset committedOffset) bool {
-		stored := g.offsets[key]
+		stored := g.offsets.getOffset(key)
 		return stored.logGroup == offset.logGroup && stored.awaitedCommitTime > max(arrival.Time, 0)
 	})
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -26,6 +27,8 @@ const (
 	producerPosition   = 43
 	transactionalFlag  = 1 << 4
 )
+
+const produceTimeoutMillis = 10_000
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -91,38 +94,43 @@ func (c *kafkaClient) invalidateLeaders(topic string) {
 	}
 }
 
-// appendBatch appends data to each of partitions, with one request per leader.
+// appendBatch appends data to each of partitions, and returns the first error.
 func (c *kafkaClient) appendBatch(ctx context.Context, topic string, data batch.Batch, transactionalID *string, partitions ...int32) error {
+	_, err := c.appendToPartitions(ctx, topic, data, transactionalID, partitions)
+	return err
+}
+
+// appendToPartitions sends one request per leader. It returns the partitions that have failed, and the first error.
+func (c *kafkaClient) appendToPartitions(ctx context.Context, topic string, data batch.Batch, transactionalID *string, partitions []int32) (failed []int32, firstErr error) {
 	leaders, err := c.getLeaders(ctx, topic)
 	if err != nil {
-		return err
+		return partitions, err
 	}
 	byLeader := map[int32][]kmsg.ProduceRequestTopicPartition{}
 	for _, partition := range partitions {
 		byLeader[leaders[partition]] = append(byLeader[leaders[partition]], kmsg.ProduceRequestTopicPartition{Partition: partition, Records: data})
 	}
 	for leader, entries := range byLeader {
-		request := &kmsg.ProduceRequest{TransactionID: transactionalID, Topics: []kmsg.ProduceRequestTopic{{Topic: topic, Partitions: entries}}}
-		if err := getProduceError(request.RequestWith(ctx, c.Broker(int(leader)))); err != nil {
-			c.invalidateLeaders(topic)
-			return err
+		response, err := (&kmsg.ProduceRequest{
+			TransactionID: transactionalID, Acks: -1, TimeoutMillis: produceTimeoutMillis, Topics: []kmsg.ProduceRequestTopic{{Topic: topic, Partitions: entries}},
+		}).RequestWith(ctx, c.Broker(int(leader)))
+		if err != nil {
+			firstErr = cmp.Or(firstErr, err)
+			for _, entry := range entries {
+				failed = append(failed, entry.Partition)
+			}
+			continue
 		}
-	}
-	return nil
-}
-
-func getProduceError(response *kmsg.ProduceResponse, err error) error {
-	if err != nil {
-		return err
-	}
-	for _, topic := range response.Topics {
-		for _, partition := range topic.Partitions {
-			if partition.ErrorCode != 0 {
-				return getKafkaError(partition.ErrorCode, partition.ErrorMessage)
+		for _, result := range response.Topics[0].Partitions {
+			if result.ErrorCode != 0 {
+				failed, firstErr = append(failed, result.Partition), cmp.Or(firstErr, getKafkaError(result.ErrorCode, result.ErrorMessage))
 			}
 		}
 	}
-	return nil
+	if firstErr != nil {
+		c.invalidateLeaders(topic)
+	}
+	return failed, firstErr
 }
 
 // getKafkaError returns nil for code 0.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/retry"
 )
 
 func getTransactionalID(index int) *string { return new(fmt.Sprintf("transaction-%07d", index)) }
@@ -41,7 +43,15 @@ func (s *step) openTransaction(ctx context.Context, index int, partitions ...int
 			}
 		}
 	}
-	return p, s.kafka.appendBatch(ctx, workloadTopic, p.buildFirstBatch(), p.transactionalID, partitions...)
+	data := p.buildFirstBatch()
+	// Like a real producer, it repeats only the failed partitions, for as long as each attempt completes some.
+	for {
+		failed, err := s.kafka.appendToPartitions(ctx, workloadTopic, data, p.transactionalID, partitions)
+		if err == nil || len(failed) == len(partitions) || !retry.Sleep(ctx, pollInterval) {
+			return p, err
+		}
+		partitions = failed
+	}
 }
 
 func (s *step) commitTransaction(ctx context.Context, index int, partitions ...int32) error {
