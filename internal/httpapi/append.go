@@ -56,7 +56,7 @@ func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *a
 	if failure := s.checkQuota(controller.Produced, principal); failure != nil {
 		return failure
 	}
-	reserved := s.newExchange(s.config.Memory.Appends, w, timeout)
+	reserved := s.newExchange(s.config.Memory.Appends, principal.Owner, w, timeout)
 	defer reserved.Release()
 	stopWatch := reserved.watchSocketReads(r)
 	body, failure := reserved.readBody(r, format)

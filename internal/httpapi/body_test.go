@@ -78,7 +78,7 @@ func TestOnlyASilenceEndsAnUpload(t *testing.T) {
 		receiveBody := func(connection *slowConnection) ([]byte, *apiError) {
 			request := httptest.NewRequest(http.MethodPost, appendPath, connection)
 			request.ContentLength = 100
-			return server.newExchange(memory.NewClientBudgets(512<<20).Appends, connection, time.Second).readBody(request, &valueFormat)
+			return server.newExchange(memory.NewClientBudgets(512<<20).Appends, nodeOwner, connection, time.Second).readBody(request, &valueFormat)
 		}
 		steady := &slowConnection{interval: server.config.Limits.StallTimeout - time.Second}
 		body, failure := receiveBody(steady)

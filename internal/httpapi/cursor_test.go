@@ -35,7 +35,7 @@ func TestTailFailsAfterItsTopicIsRecreated(t *testing.T) {
 	r := startResizeTest(t, 1)
 	deleted := &controller.Topic{Name: "events", Groups: []ids.Group{999}} // with another ID than the catalog's topic
 	c := &cursor{server: r.current.Server, target: partition{deleted, 0}, timeout: conditionTimeout}
-	c.memory = c.server.newExchange(c.server.config.Memory.Responses, nil, conditionTimeout)
+	c.memory = c.server.newExchange(c.server.config.Memory.Responses, nodeOwner, nil, conditionTimeout)
 	_, _, failure := c.awaitEvents(t.Context(), pageLabel{LogEnd: 10})
 	require.NotNil(t, failure)
 	require.Equal(t, errUnknownTopic, failure.kind)

@@ -11,6 +11,7 @@ import (
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/memory"
 	"pacelog/internal/node"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
@@ -108,13 +109,9 @@ func (s *Server) runDispatch(ctx context.Context, d *dispatch) (groupResponse, *
 	deadline := time.Now().Add(d.timeout)
 	// Once one attempt may have written the batch, no later refusal proves that it is unwritten.
 	mayBeWritten := false
-	var unmarkIdle func()
+	var idleMark *memory.IdleMark
 	isIdle := false
-	defer func() {
-		if isIdle {
-			unmarkIdle()
-		}
-	}()
+	defer func() { idleMark.Release() }()
 	for delay := firstRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		if d.request.permit != nil {
 			d.checkedVersion = s.node.GetCommandVersion()
@@ -136,9 +133,9 @@ func (s *Server) runDispatch(ctx context.Context, d *dispatch) (groupResponse, *
 			}
 		} else if d.shouldRetry(response.err) && time.Until(deadline) > delay {
 			if !isIdle {
-				unmarkIdle, isIdle = d.memory.TryMarkIdle()
+				idleMark, isIdle = d.memory.TryMarkIdle()
 			}
-			if isIdle && s.sleep(ctx, delay) {
+			if isIdle && !idleMark.ReleaseIfOverShare() && s.sleep(ctx, delay) {
 				d.isRetry = true
 				continue
 			}

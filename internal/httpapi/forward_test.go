@@ -54,7 +54,7 @@ func startBubbleServers(t *testing.T, cluster *fakeCluster) (leader *Server, awa
 	return leader, func() string {
 		c := &cursor{server: follower, target: partition{cluster.GetCatalog().Topics["events"], 0}, timeout: defaultTimeout}
 		c.filter = new(parameters).getRecordFilter()
-		c.memory = follower.newExchange(follower.config.Memory.Responses, nil, defaultTimeout)
+		c.memory = follower.newExchange(follower.config.Memory.Responses, nodeOwner, nil, defaultTimeout)
 		defer c.memory.Release()
 		events, _, _ := c.awaitEvents(t.Context(), pageLabel{})
 		return string(events)

@@ -24,7 +24,7 @@ func (s *Server) runSharedRead(request *groupRequest, target ids.Node, timeout t
 
 // serveForwardedRead holds no goroutine while the read waits. Past maxForwardedWaitCount, it serves only existing records.
 func (s *Server) serveForwardedRead(request *groupRequest, reply func([]byte)) {
-	reserved := s.newExchange(s.config.Memory.ForwardedReads, nil, minAttemptTimeout)
+	reserved := s.newExchange(s.config.Memory.ForwardedReads, nodeOwner, nil, minAttemptTimeout)
 	request.memory = reserved
 	mayWait := request.timeout > 0
 	isWaitRefused := mayWait && s.forwardedWaitCount.Add(1) > maxForwardedWaitCount

@@ -50,9 +50,11 @@ var (
 // keyIndexes holds an index for each group that this node leads and in which a key was looked up. They are derived from
 // committed reads, so appends do no work for them; see journal/key-lookup.md.
 type keyIndexes struct {
-	mutex     sync.Mutex // also orders the sends to a queue before its last drain
-	byGroup   map[ids.Group]*keyIndex
-	usedBytes atomic.Int64
+	mutex      sync.Mutex // also orders the sends to a queue before its last drain
+	byGroup    map[ids.Group]*keyIndex
+	usedBytes  atomic.Int64
+	shares     map[string]*keyIndexShare // by topic
+	shareCount atomic.Int64
 	// refusalTime is when memory was last refused, in Unix nanoseconds.
 	refusalTime atomic.Int64
 	cpuSlots    chan struct{}
@@ -141,8 +143,14 @@ func (s *Server) queueKeyQuery(group ids.Group, query *keyQuery) error {
 	defer s.keyIndexes.mutex.Unlock()
 	index := s.keyIndexes.byGroup[group]
 	if index == nil {
-		index = &keyIndex{server: s, group: group, seed: maphash.MakeSeed(), offsets: keyOffsets{server: s, isOptional: query.isOptional}}
+		var topic string // stays empty while the catalog lacks the group
+		if placement := s.node.GetCatalog().Groups[group]; placement != nil {
+			topic = placement.Topic
+		}
+		offsets := keyOffsets{server: s, share: s.keyIndexes.joinShare(topic), isOptional: query.isOptional}
+		index = &keyIndex{server: s, group: group, seed: maphash.MakeSeed(), offsets: offsets}
 		if !index.offsets.reserveBytes(keyIndexOverheadBytes) {
+			s.keyIndexes.leaveShare(offsets.share)
 			return errKeyIndexMemory
 		}
 		index.queries, index.offsets.entries = make(chan *keyQuery, maxQueuedKeyCount), map[uint64]keyEntry{}
@@ -170,7 +178,7 @@ func (s *Server) reserveKeyIndexBytes(byteCount, maxUsedBytes int64) bool {
 func (x *keyIndex) run() {
 	defer x.drop()
 	startTime, useTime, interval := time.Now(), time.Now(), minKeyIndexInterval
-	for !x.isExpired(startTime, useTime) {
+	for !x.isExpired(startTime, useTime) && !x.offsets.mustYield() {
 		var queries []*keyQuery
 		select {
 		case <-x.server.stopContext.Done():
@@ -235,7 +243,8 @@ func (x *keyIndex) drop() {
 	defer indexes.mutex.Unlock()
 	delete(indexes.byGroup, x.group)
 	x.resetUnstableKeys()
-	indexes.usedBytes.Add(-keyIndexOverheadBytes - indexedKeyBytes*x.offsets.reservedCount)
+	x.offsets.releaseBytes(keyIndexOverheadBytes + indexedKeyBytes*x.offsets.reservedCount)
+	indexes.leaveShare(x.offsets.share)
 	for _, query := range x.takeQueries() {
 		query.result <- newKeyRefusal(errKeyIndexDropped)
 	}
@@ -268,7 +277,7 @@ func (x *keyIndex) answerQuery(key []byte, readErr error) keyAnswer {
 
 // catchUp indexes every record that the group had committed before the call.
 func (x *keyIndex) catchUp() error {
-	reserved := x.server.newExchange(x.server.config.Memory.ForwardedReads, nil, minAttemptTimeout)
+	reserved := x.server.newExchange(x.server.config.Memory.ForwardedReads, nodeOwner, nil, minAttemptTimeout)
 	defer reserved.Release()
 	for {
 		if err := x.readStableRecords(reserved); err != nil {

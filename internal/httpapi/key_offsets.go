@@ -21,6 +21,7 @@ func (e keyEntry) isTombstone() bool { return e&1 != 0 }
 // keyOffsets maps the hashes of keys to their entries, within the memory limit of all indexes.
 type keyOffsets struct {
 	server  *Server
+	share   *keyIndexShare
 	entries map[uint64]keyEntry
 	// reservedCount is the highest length of entries, because a map does not shrink.
 	reservedCount int64
@@ -66,7 +67,7 @@ func (k *keyOffsets) removeEntries(logStart, purgePoint int64) (removedEnd int64
 	if entryCount := int64(len(k.entries)); entryCount < k.reservedCount/4*3 {
 		shrunk := make(map[uint64]keyEntry, entryCount) // maps.Clone would keep the capacity
 		maps.Copy(shrunk, k.entries)
-		k.server.keyIndexes.usedBytes.Add(-indexedKeyBytes * (k.reservedCount - entryCount))
+		k.releaseBytes(indexedKeyBytes * (k.reservedCount - entryCount))
 		k.entries, k.reservedCount = shrunk, entryCount
 	}
 	return removedEnd
@@ -78,5 +79,14 @@ func (k *keyOffsets) reserveBytes(byteCount int64) bool {
 	if k.isOptional && (indexes.usedBytes.Load()+byteCount > maxBytes/2 || indexes.isContended()) {
 		return false
 	}
-	return k.server.reserveKeyIndexBytes(byteCount, maxBytes)
+	if !k.server.reserveKeyIndexBytes(byteCount, maxBytes) && !k.reserveWithinShare(byteCount) {
+		return false
+	}
+	k.share.usedBytes.Add(byteCount)
+	return true
+}
+
+func (k *keyOffsets) releaseBytes(byteCount int64) {
+	k.server.keyIndexes.usedBytes.Add(-byteCount)
+	k.share.usedBytes.Add(-byteCount)
 }

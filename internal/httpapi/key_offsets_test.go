@@ -14,7 +14,7 @@ func TestKeyOffsetsReleaseTheMemoryOfRemovedRecords(t *testing.T) {
 	const capacity = 100
 	for name, isTombstone := range map[string]bool{"retention": false, "purge": true} {
 		server := &Server{config: Config{Limits: Limits{KeyIndexBytes: capacity * indexedKeyBytes}}}
-		offsets := keyOffsets{server: server, entries: map[uint64]keyEntry{}}
+		offsets := keyOffsets{server: server, share: &keyIndexShare{}, entries: map[uint64]keyEntry{}}
 		for offset := range int64(10 * capacity) {
 			if removalPoint := max(0, offset-capacity/2); isTombstone {
 				offsets.removeEntries(0, removalPoint)
@@ -33,7 +33,7 @@ func TestKeyOffsetsReleaseTheMemoryOfRemovedRecords(t *testing.T) {
 func TestKeyOffsetsTakeNoRecordThatAnOmittedOneMayReplace(t *testing.T) {
 	t.Parallel()
 	server := &Server{}
-	offsets := keyOffsets{server: server, entries: map[uint64]keyEntry{}}
+	offsets := keyOffsets{server: server, share: &keyIndexShare{}, entries: map[uint64]keyEntry{}}
 	offsets.addEntry(1, newKeyEntry(9, false))
 	server.config.Limits.KeyIndexBytes = 1 << 20
 	offsets.addEntry(1, newKeyEntry(5, false))

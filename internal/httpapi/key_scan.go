@@ -103,7 +103,7 @@ func (c *cursor) findKeyStates(ctx context.Context, topic *controller.Topic, key
 	for range min(maxScanWorkerCount, len(states)) {
 		workers.Go(func() {
 			worker := *c
-			worker.memory = c.server.newExchange(c.server.config.Memory.Responses, nil, c.timeout)
+			worker.memory = c.server.newExchange(c.server.config.Memory.Responses, c.memory.owner, nil, c.timeout)
 			defer worker.memory.Release()
 			for index := int(nextIndex.Add(1) - 1); index < len(states) && firstFailure.Load() == nil; index = int(nextIndex.Add(1) - 1) {
 				if knownIndex := slices.IndexFunc(known, func(candidate keyCandidate) bool { return candidate.index == index }); knownIndex >= 0 {

@@ -47,7 +47,7 @@ func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, princip
 	if failure := s.requireClusterVersion(r.Context(), version.Cluster5, "the lookup of a key"); failure != nil {
 		return failure
 	}
-	c.memory = s.newExchange(s.config.Memory.Responses, w, c.timeout)
+	c.memory = s.newExchange(s.config.Memory.Responses, principal.Owner, w, c.timeout)
 	c.memory.isMultiplexed = r.ProtoMajor > 1
 	defer c.memory.Release()
 	searchTopic := func() (latestRecord, *apiError) {

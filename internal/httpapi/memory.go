@@ -9,13 +9,14 @@ import (
 	"pacelog/internal/memory"
 )
 
-// maxMemoryWaiterCount bounds the requests that wait for memory, because their goroutines hold some meanwhile.
-const maxMemoryWaiterCount = 1024
+// nodeOwner is the owner of work for another node or for a shared index.
+const nodeOwner = 0
 
 // exchange is one request's reservation, and the deadlines of its body and its response.
 type exchange struct {
 	memory.Reservation
 	server *Server
+	owner  uint64 // see GetOwner
 	// controller is nil for a request that another node has forwarded, which transfers nothing.
 	controller *http.ResponseController
 	// timeout bounds each wait for memory.
@@ -27,8 +28,8 @@ type exchange struct {
 	isSending, isAborted bool
 }
 
-func (s *Server) newExchange(budget *memory.Budget, w http.ResponseWriter, timeout time.Duration) *exchange {
-	e := &exchange{server: s, timeout: timeout}
+func (s *Server) newExchange(budget *memory.Budget, owner uint64, w http.ResponseWriter, timeout time.Duration) *exchange {
+	e := &exchange{server: s, owner: owner, timeout: timeout}
 	if w != nil {
 		e.controller = http.NewResponseController(w)
 	}
@@ -36,14 +37,17 @@ func (s *Server) newExchange(budget *memory.Budget, w http.ResponseWriter, timeo
 	return e
 }
 
+// GetOwner implements memory.OwnedClient.
+func (e *exchange) GetOwner() uint64 { return e.owner }
+
 // PrepareToWait implements memory.Client.
 func (e *exchange) PrepareToWait() (context.Context, func()) {
 	ctx, cancel := context.WithTimeout(e.server.stopContext, e.timeout)
-	if e.server.memoryWaiterCount.Add(1) > maxMemoryWaiterCount {
+	if !e.server.memoryWaiters.addWaiter(e.owner) {
 		cancel()
 	}
 	return ctx, func() {
-		e.server.memoryWaiterCount.Add(-1)
+		e.server.memoryWaiters.removeWaiter(e.owner)
 		cancel()
 	}
 }
@@ -85,16 +89,20 @@ func (e *exchange) reserveBytes(payloadBytes int) *apiError {
 	return convertMemoryError(e.Resize(payloadBytes + requestOverheadBytes))
 }
 
-// admitWaitingRead admits a tail or a long poll, which calls unmark when it ends.
-func (e *exchange) admitWaitingRead() (unmark func(), failure *apiError) {
+// admitWaitingRead admits a tail or a long poll, which releases the mark when it ends.
+func (e *exchange) admitWaitingRead() (mark *memory.IdleMark, failure *apiError) {
 	if failure := e.reserveBytes(0); failure != nil {
 		return nil, failure
 	}
-	unmark, isMarked := e.TryMarkIdle()
+	mark, isMarked := e.TryMarkIdle()
 	if !isMarked {
-		return nil, newError(errOverloaded, "this node has as many tails and reads with wait_ms as its memory-limit allows")
+		return nil, newWaitingReadsError()
 	}
-	return unmark, nil
+	return mark, nil
+}
+
+func newWaitingReadsError() *apiError {
+	return newError(errOverloaded, "this node has as many tails and reads with wait_ms as its memory-limit allows")
 }
 
 // TryGrow adds the request's overhead to Reservation.TryGrow. It implements node.ReadMemory.

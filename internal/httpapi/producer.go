@@ -34,7 +34,7 @@ func (s *Server) getProducer(w http.ResponseWriter, r *http.Request, principal *
 	if query.failure != nil {
 		return query.failure
 	}
-	reserved := s.newExchange(s.config.Memory.Appends, w, timeout)
+	reserved := s.newExchange(s.config.Memory.Appends, principal.Owner, w, timeout)
 	defer reserved.Release()
 	if failure := reserved.reserveBytes(0); failure != nil {
 		return failure

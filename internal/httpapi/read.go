@@ -104,7 +104,7 @@ func (s *Server) newCursor(w http.ResponseWriter, r *http.Request, principal *au
 		forceBase64: query.getChoice("encoding", "auto", "base64") == "base64",
 		filter:      query.getRecordFilter(),
 	}
-	c.memory = s.newExchange(s.config.Memory.Responses, w, c.timeout)
+	c.memory = s.newExchange(s.config.Memory.Responses, principal.Owner, w, c.timeout)
 	c.memory.isMultiplexed = r.ProtoMajor > 1
 	if query.getChoice("consistency", "linearizable", "local") == "local" {
 		c.consistency = node.Local
@@ -310,11 +310,11 @@ func (s *Server) readRecords(w http.ResponseWriter, r *http.Request, principal *
 	}
 	defer c.memory.Release()
 	if limits.wait > 0 {
-		unmark, failure := c.memory.admitWaitingRead()
+		mark, failure := c.memory.admitWaitingRead()
 		if failure != nil {
 			return failure
 		}
-		defer unmark()
+		defer mark.Release()
 	}
 	const prefix = `{"records":[`
 	body, label, failure := c.readPage(r.Context(), prefix, limits, func(buffer []byte, record *batch.Record) []byte {

@@ -79,12 +79,12 @@ type Config struct {
 
 // Server is one node's HTTP front end.
 type Server struct {
-	config            Config
-	node              Node
-	httpServer        *http.Server
-	metrics           *serverMetrics
-	connectionCount   atomic.Int64
-	memoryWaiterCount atomic.Int64
+	config          Config
+	node            Node
+	httpServer      *http.Server
+	metrics         *serverMetrics
+	connectionCount atomic.Int64
+	memoryWaiters   memoryWaiters
 
 	liveAppendBytes    *semaphore.Weighted
 	groupWindows       byteWindows[replicaKey]
@@ -104,6 +104,7 @@ func New(config Config) *Server {
 	config.Limits.fillDefaults()
 	s := &Server{config: config, node: config.Node, liveAppendBytes: semaphore.NewWeighted(maxLiveAppendBytes)}
 	s.stopContext, s.stop = context.WithCancel(context.Background())
+	s.keyIndexes.shares = map[string]*keyIndexShare{}
 	s.keyIndexes.byGroup, s.keyIndexes.cpuSlots = map[ids.Group]*keyIndex{}, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 	s.metrics = newServerMetrics(s)
 	s.httpServer = &http.Server{
@@ -251,7 +252,7 @@ func (s *Server) serveAdmin(w http.ResponseWriter, r *http.Request, principal *a
 			return failure
 		}
 	}
-	reserved := s.newExchange(s.config.Memory.Admin, w, defaultTimeout)
+	reserved := s.newExchange(s.config.Memory.Admin, principal.Owner, w, defaultTimeout)
 	defer reserved.Release()
 	if err := reserved.Resize(estimateAdminBytes(r)); err != nil {
 		return newError(errUnavailable, "%v", err)

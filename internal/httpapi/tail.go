@@ -37,11 +37,11 @@ func (s *Server) tailRecords(w http.ResponseWriter, r *http.Request, principal *
 		return failure
 	}
 	defer c.memory.Release()
-	unmark, failure := c.memory.admitWaitingRead()
+	mark, failure := c.memory.admitWaitingRead()
 	if failure != nil {
 		return failure
 	}
-	defer unmark()
+	defer mark.Release()
 	if lastEventID != "" {
 		c.nextOffset = resumeOffset
 	}
@@ -66,6 +66,10 @@ func (s *Server) tailRecords(w http.ResponseWriter, r *http.Request, principal *
 	for failure == nil {
 		delay := s.config.Quotas.Charge(getQuotaClient(controller.Fetched, principal), len(events))
 		if c.sendEvents(w, events) != nil || r.Context().Err() != nil {
+			break
+		}
+		if mark.ReleaseIfOverShare() {
+			failure = newWaitingReadsError()
 			break
 		}
 		s.pauseTail(r.Context(), principal, delay)

@@ -58,6 +58,7 @@ type connection struct {
 	serverDelay              time.Duration // the sum of the server waits that have delayed the current request
 
 	principal           *auth.Principal // nil until authenticated
+	owner               atomic.Uint64   // of principal, for any goroutine
 	conversation        *auth.Conversation
 	mayLoginBeOutdated  bool
 	stopRevocationWatch func()
@@ -266,11 +267,15 @@ func (c *connection) startTLS() error {
 	return nil
 }
 
+// GetOwner implements memory.OwnedClient.
+func (c *connection) GetOwner() uint64 { return c.owner.Load() }
+
 func (c *connection) setPrincipal(principal *auth.Principal) {
 	if c.stopRevocationWatch != nil {
 		c.stopRevocationWatch()
 	}
 	c.principal = principal
+	c.owner.Store(principal.Owner)
 	c.stopRevocationWatch = c.server.config.Authenticator.WatchRevocation(principal, func() {
 		if c.isChangingOwnLogin.Load() {
 			c.stopReading() // closeIfRevoked refuses the requests that follow

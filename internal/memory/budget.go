@@ -50,7 +50,8 @@ type Budget struct {
 type pool struct {
 	capacityBytes, usedBytes int
 	idleBytes                int
-	waiters                  []*waiter // ordered by priorityTime
+	idleBytesByOwner         map[uint64]int
+	waiters                  []*waiter // ordered by priorityTime, except as advanceToTurn says
 	isBlocked                bool      // by a waiter that no new reservation may overtake
 }
 
@@ -65,6 +66,7 @@ type demand struct {
 
 type waiter struct {
 	demand
+	owner            uint64
 	expectedDuration time.Duration // of the client's transfer
 	startTime        time.Time
 	priorityTime     time.Time
@@ -129,7 +131,7 @@ func (p *pool) addWaiter(w *waiter) {
 	for index > 0 && p.waiters[index-1].priorityTime.After(w.priorityTime) {
 		index--
 	}
-	p.waiters = slices.Insert(p.waiters, index, w)
+	p.waiters = slices.Insert(p.waiters, p.advanceToTurn(index, w.owner), w)
 	p.isBlocked = p.isBlocked || !w.isSlow
 }
 

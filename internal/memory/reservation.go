@@ -99,7 +99,7 @@ func (r *Reservation) resizeWithClaim(size, claim int) error {
 		return nil
 	}
 	now, target := time.Now(), r.choosePool(claim)
-	w := &waiter{d, expectedDuration, now, now.Add(revocationRatio * expectedDuration), make(chan struct{})}
+	w := &waiter{d, r.getOwner(), expectedDuration, now, now.Add(revocationRatio * expectedDuration), make(chan struct{})}
 	target.addWaiter(w)
 	b.scheduleRevocation(0)
 	var revoked <-chan struct{}
