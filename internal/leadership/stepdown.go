@@ -158,6 +158,7 @@ type round struct {
 	isSheddingExcess bool
 	// hasSlowLinks means that Fallback is about to move a group. Until then, a transfer of any other would wait in its queue.
 	hasSlowLinks bool
+	detail       string // of all its decisions, formatted once
 }
 
 func (r *round) ensurePeer(node ids.Node) *Health {
@@ -257,7 +258,7 @@ func (p *Planner) PlanTransfers(input PlannerInput) []Decision {
 			decision = cmp.Or(r.planFallback(&r.Groups[i]), decision)
 		}
 		if decision.Reason != "" {
-			decisions = append(decisions, decision)
+			decisions = append(slices.Grow(decisions, len(r.Groups)-i), decision)
 		}
 	}
 	if len(decisions) == 0 && r.MayBalance && !r.IsTransferring && !r.Self.WasOverloaded && !r.Self.WasQueueing {
@@ -305,7 +306,10 @@ func (p *Planner) planGroup(r *round, group *Group) Decision {
 	default:
 		return Decision{}
 	}
-	decision.Detail = cmp.Or(r.ForcedDetail, "leader: "+r.Self.String())
+	if r.detail == "" {
+		r.detail = cmp.Or(r.ForcedDetail, "leader: "+r.Self.String())
+	}
+	decision.Detail = r.detail
 	if r.IsDiskFull && !group.HasOtherMajority && group.HasGap && group.MayMove {
 		// This leader has no space to fill its gap, where it can neither serve reads nor compact.
 		target := r.chooseSuccessor(group, acceptAny)

@@ -17,10 +17,11 @@ type Supervisor struct {
 	*process.Context
 	Dependencies
 
-	planner        leadership.Planner
-	links          *leadership.LinkProber
-	planTime       time.Duration // a starved loop has few ticks, so plans go by the clock
-	resignDeadline time.Duration
+	planner         leadership.Planner
+	describedGroups []leadership.Group // the buffer of each plan
+	links           *leadership.LinkProber
+	planTime        time.Duration // a starved loop has few ticks, so plans go by the clock
+	resignDeadline  time.Duration
 	// handoverDeadline is when the last unscheduled transfer of a resignation begins.
 	handoverDeadline time.Duration
 	onResigned       func(error)

@@ -102,6 +102,7 @@ func (s *Supervisor) buildPlannerInput() leadership.PlannerInput {
 func (s *Supervisor) planTransfers() {
 	s.scheduleHandovers()
 	input := s.buildPlannerInput()
+	input.Groups = s.describedGroups[:0]
 	wasHeld := map[ids.Group]bool{}
 	for _, g := range s.listPlannedGroups() {
 		input.IsTransferring = input.IsTransferring || (g.GetRole() == raft.Leader && !g.CanPropose())
@@ -119,6 +120,9 @@ func (s *Supervisor) planTransfers() {
 			}
 		}
 	}
+	s.describedGroups = input.Groups
+	var held leadership.Decision // thousands of groups can have the same
+	var heldDescription string
 	for _, decision := range s.planner.PlanTransfers(input) {
 		g, cause := s.Groups.FindGroup(decision.Group), raft.Cause{Reason: decision.Reason, Detail: decision.Detail}
 		switch {
@@ -138,7 +142,10 @@ func (s *Supervisor) planTransfers() {
 			g.StepDown(cause)
 			g.MarkDirty()
 		default:
-			getState(g).heldTransfer = fmt.Sprintf("%s: %s (%s)", decision.Reason, decision.Hold, decision.Detail)
+			if held.Group = decision.Group; held != decision {
+				held, heldDescription = decision, fmt.Sprintf("%s: %s (%s)", decision.Reason, decision.Hold, decision.Detail)
+			}
+			getState(g).heldTransfer = heldDescription
 			if !wasHeld[g.ID] {
 				s.Counters.HeldTransfers[decision.Hold]++
 				s.LogSummary.AddEvent("leaders stay and shed load", decision.Reason+": "+decision.Hold, g.ID)
