@@ -28,6 +28,9 @@ func (s *State) listLostRangesWithin(open *OpenTransaction) []segment.Range {
 	})
 }
 
+// HasSuccessor reports that a recovery has found where a later transaction of the producer starts.
+func (t *OpenTransaction) HasSuccessor() bool { return t.successor != nil }
+
 // MayHaveLaterRecords reports whether the records of an open transaction may include some of its producer's later ones.
 func (r *Replica) MayHaveLaterRecords(open *OpenTransaction) bool {
 	return open.successor != nil || len(r.state.listLostRangesWithin(open)) > 0

@@ -47,3 +47,17 @@ func TestReadOfOnlyAbortedRecordsReportsTheirTerm(t *testing.T) {
 		require.NoError(t, s.tryEnd(open, false))
 	})
 }
+
+// The coordinator has lost nothing, so it vouches for the records behind the lost range.
+func TestCommitCoversATransactionWithALostRangeInside(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 3, 3, func(s *scenario) {
+		open := s.writeTransaction(s.initClient(s.createCoordinators(time.Hour, nil), false), "a")
+		s.appendKeys(s.leader, "plain")
+		require.NoError(t, s.tryProduce(open, "b"))
+		s.listLoss(s.leader, dataGroup, segment.Range{Start: 1, End: 2})
+		require.NoError(t, s.tryEnd(open, true))
+		s.waitUntil("the marker", 5*time.Second, func() bool { return len(open.endedGroups) > 0 })
+		require.Empty(t, s.leader.getReplica(dataGroup).GetState().Aborted.Entries)
+	})
+}

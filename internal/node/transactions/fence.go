@@ -94,7 +94,7 @@ func (s *Service) serveFence(payload []byte, reply func([]byte)) {
 		return
 	}
 	s.startRequest(&request{id: p.active[index].id, done: finish, attempt: func(p *partition, e *entry) (bool, error) {
-		isCommitting = e.isCommit && listsGroup(&e.ended) && e.ended.Epoch == producer.Epoch
+		isCommitting = e.isCommit && listsGroup(&e.ended) && e.ended.Epoch == producer.Epoch && !e.mayHaveLostLaterTransactions()
 		if listsGroup(&e.ongoing) {
 			p.abortEntry(e) // It does nothing while markers are pending, but then no group has opened the transaction.
 		}

@@ -51,7 +51,14 @@ func (s *Service) serveMarker(payload []byte, reply func([]byte)) {
 		reply(beginReply(nodeerr.ErrNotLeader).Buffer)
 		return
 	}
-	if s.resolveEarlierTransaction(g, marker.Transaction, func() { reply(beginReply(nodeerr.ErrNotLeader).Buffer) }) {
+	requestRetry := func() { reply(beginReply(nodeerr.ErrNotLeader).Buffer) }
+	if s.resolveEarlierTransaction(g, marker.Transaction, requestRetry) {
+		return
+	}
+	// After a loss, a marker may cover only the records that the coordinator can vouch for, which its outcome tells.
+	if open := g.FindProposedTransaction(marker.ProducerID); open != nil && open.Transaction == marker.Transaction &&
+		(open.HasSuccessor() || marker.IsCommit && g.MayHaveLaterRecords(open)) {
+		s.resolveTransaction(g, marker.Transaction, requestRetry)
 		return
 	}
 	s.proposeMarker(g, marker, func(err error) { reply(beginReply(err).Buffer) })

@@ -27,8 +27,8 @@ const (
 	outcomeOngoing outcome = iota
 	outcomeCommit
 	outcomeAbort
-	// outcomeCommitBeforeNext is outcomeCommit once the producer may have later records that are not committed. Every group
-	// has had the marker, so only one that has lost it in a recovery still has the transaction open.
+	// outcomeCommitBeforeNext is outcomeCommit once the producer may have later records that are not committed. That
+	// matters only to a group that may have lost the marker in a recovery.
 	outcomeCommitBeforeNext
 )
 
@@ -91,10 +91,10 @@ func (s *Service) applyOutcome(g *group.Group, term uint64, transaction replica.
 	switch open := g.FindProposedTransaction(transaction.ProducerID); {
 	case !s.prepareLeader(g):
 		done(nodeerr.ErrNotLeader)
-	case result.outcome == outcomeCommit || result.outcome == outcomeCommitBeforeNext && !g.MayHaveLaterRecords(open):
+	case result.outcome == outcomeCommit && !open.HasSuccessor() || result.outcome != outcomeAbort && !g.MayHaveLaterRecords(open):
 		s.proposeMarker(g, replica.MarkerProposal{Transaction: transaction, IsCommit: true, CoordinatorEpoch: -1}, done)
 	case g.ProposeSuccessor(open, result.outcome != outcomeAbort, result.next),
-		result.outcome == outcomeCommitBeforeNext && g.ProposeSplit(result.next) && result.next.ID != "":
+		result.outcome != outcomeAbort && g.ProposeSplit(result.next) && result.next.ID != "":
 		g.MarkDirty()
 		done(nil)
 	default:
@@ -110,15 +110,20 @@ func (s *Service) resolveEarlierTransaction(g *group.Group, next replica.Transac
 	if open == nil || open.ID == "" && !s.needsFence(g, open) || open.Serial >= next.Serial {
 		return false
 	}
-	earlier, term, deadline := open.Transaction, g.GetTerm(), s.Now()+outcomeRetryDelay
-	s.fetchOutcome(earlier, false, func() bool { return s.Now() >= deadline }, func(result outcomeReply, err error) {
+	s.resolveTransaction(g, open.Transaction, done)
+	return true
+}
+
+// resolveTransaction makes one attempt to fetch and apply the outcome of an open transaction.
+func (s *Service) resolveTransaction(g *group.Group, transaction replica.Transaction, done func()) {
+	term, deadline := g.GetTerm(), s.Now()+outcomeRetryDelay
+	s.fetchOutcome(transaction, false, func() bool { return s.Now() >= deadline }, func(result outcomeReply, err error) {
 		if err != nil {
 			done()
 		} else {
-			s.applyOutcome(g, term, earlier, result, func(error) { done() })
+			s.applyOutcome(g, term, transaction, result, func(error) { done() })
 		}
 	})
-	return true
 }
 
 // forceOutcome makes an open transaction time out if it is ongoing, and writes its marker.
@@ -185,7 +190,7 @@ func (s *state) getOutcome(asked replica.Transaction) outcome {
 		return outcomeOngoing
 	case (asked != s.ended.Transaction || !s.isCommit) && !s.commitRun.contains(asked.Serial):
 		return outcomeAbort
-	case !s.isCommit || s.isOngoing() && s.ongoing.ProducerID == asked.ProducerID && !s.hasPendingMarkers():
+	case !s.isCommit || s.mayHaveLostLaterTransactions() || s.isOngoing() && s.ongoing.ProducerID == asked.ProducerID && !s.hasPendingMarkers():
 		return outcomeCommitBeforeNext
 	}
 	return outcomeCommit
@@ -207,7 +212,8 @@ func (s *Service) serveOutcome(payload []byte, reply func([]byte)) {
 				e.forcedSerial = asked.Serial
 				p.abortEntry(e) // No marker is pending, because a group has opened the transaction.
 			}
-			if result = (outcomeReply{outcome: e.getOutcome(asked)}); result.outcome == outcomeCommitBeforeNext && e.isCommit {
+			if result = (outcomeReply{outcome: e.getOutcome(asked)}); result.outcome == outcomeCommitBeforeNext && e.isCommit &&
+				e.ongoing.ProducerID == asked.ProducerID && !e.mayHaveLostLaterTransactions() {
 				result.next = e.ongoing.Transaction
 			}
 			return false, nil

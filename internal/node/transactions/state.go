@@ -221,6 +221,11 @@ func (s *state) fenceProducer(env environment) {
 	s.producer, s.previous, s.commitRun = Producer{ID: env.allocateProducerID()}, NoProducer, serialRange{}
 }
 
+// mayHaveLostLaterTransactions reports that fenceProducer has followed the commit of s.ended.
+func (s *state) mayHaveLostLaterTransactions() bool {
+	return s.producer.ID != s.ended.ProducerID && !s.commitRun.contains(s.ended.Serial)
+}
+
 // The tags of a record's value. They follow its fixed fields.
 const (
 	previousTag = 1 + iota

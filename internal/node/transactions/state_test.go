@@ -209,3 +209,14 @@ func TestCoordinatorKnowsItsLatestRunOfCommits(t *testing.T) {
 	lost.Serial -= 5
 	require.Equal(t, outcomeAbort, s.getOutcome(lost))
 }
+
+func TestRecoveredCoordinatorVouchesForNoRecordAfterItsLastCommit(t *testing.T) {
+	s := newTestState(t)
+	committed := transaction{Transaction: replica.Transaction{ID: "id", ProducerID: s.producer.ID, Serial: 1}, groups: []ids.Group{2}}
+	s.ongoing = committed
+	s.endOngoing(true)
+	require.Equal(t, outcomeCommit, s.getOutcome(committed.Transaction))
+	s.fenceProducer(s)
+	require.NoError(t, s.reload(false, nil))
+	require.Equal(t, outcomeCommitBeforeNext, s.getOutcome(committed.Transaction))
+}
