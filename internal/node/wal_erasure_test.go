@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ func TestWALMeetsTheErasureDeadline(t *testing.T) {
 	t.Parallel()
 	const maxLag = 16 * time.Second
 	lagSetting := map[string]string{"max.compaction.lag.ms": fmt.Sprint(maxLag.Milliseconds())}
-	for _, variant := range []string{"idle", "steady appends", "restart", "later setting"} {
+	for _, variant := range []string{"idle", "steady appends", "restart", "purge and restart", "later setting"} {
 		t.Run(variant, func(t *testing.T) {
 			t.Parallel()
 			s := newScenarioWithTimedDisks(t, 100<<20)
@@ -37,6 +38,14 @@ func TestWALMeetsTheErasureDeadline(t *testing.T) {
 				}
 			case "restart":
 				s.restartAllMembers()
+			case "purge and restart":
+				s.leader.executeCommand(t, controller.Command{DeleteTopic: &controller.DeleteTopic{Name: "erased"}})
+				s.waitUntil("the replicas are removed", func() bool {
+					return !slices.ContainsFunc(s.members, func(m *testMember) bool { return m.node.groups.FindGroup(id) != nil })
+				})
+				s.runFor(100 * time.Millisecond)
+				s.cutPower(s.members...)
+				s.start(s.members...)
 			case "later setting":
 				s.leader.executeCommand(t, controller.Command{AlterTopic: &controller.AlterTopic{Name: "erased", SetConfig: lagSetting}})
 			}

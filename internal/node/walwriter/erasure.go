@@ -84,16 +84,24 @@ func (w *Writer) isPaddingDue() bool {
 	return e.paddingBytes > 0 && !e.isPadding && w.isRoundDue() && w.Now() >= e.stepTime
 }
 
-// addPadding lengthens the open payload if that is due. A replay skips the record.
-func (w *Writer) addPadding() (isPadded bool) {
-	if !w.isPaddingDue() {
+// savePendingErasure ends each payload until the last round is done. The replica that has requested that round may be gone
+// after a restart. The record has the delay until the round in milliseconds, and then any padding that is due.
+func (w *Writer) savePendingErasure() (isPadded bool) {
+	e := &w.erasure
+	if e.dueTime == 0 && e.end == (Pin{}) {
 		return false
 	}
+	delayMillis := int64(1)
+	if e.end == (Pin{}) {
+		delayMillis = max((e.dueTime - w.Now()).Milliseconds(), 1)
+	}
 	record := w.BeginRecord(recordOmittedBytes, 0)
-	record.Buffer = append(record.Buffer, make([]byte, min(w.erasure.paddingBytes, erasureStepBytes))...)
+	record.PutUint(uint64(delayMillis))
+	if isPadded = w.isPaddingDue(); isPadded {
+		record.Buffer, e.isPadding = append(record.Buffer, make([]byte, min(e.paddingBytes, erasureStepBytes))...), true
+	}
 	w.EndRecord(true)
-	w.erasure.isPadding = true
-	return true
+	return isPadded
 }
 
 // finishPadding follows each successful write, which took duration.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/wire"
@@ -22,7 +23,9 @@ const (
 	RecordSyncBase
 	RecordPeerSequences // the peers' sequences that have changed since the previous write
 	recordCompressed    // a whole payload of other records; its ID is their size
-	recordOmittedBytes  // its ID is what the compression of entries has removed from this payload, as far as it counts; any body is padding
+	// The ID of recordOmittedBytes is what the compression of entries has removed from this payload, as far as it counts. With
+	// ID 0 it has a body, which earlier releases skip; see savePendingErasure.
+	recordOmittedBytes
 	// RecordSyncedOffset tells that a replica's store durably holds its batches below an offset, so that a replay
 	// need not keep them in memory.
 	RecordSyncedOffset
@@ -64,7 +67,10 @@ type Record struct {
 }
 
 // Decoder splits the payloads of one log, in order, into records.
-type Decoder struct{ position int64 }
+type Decoder struct {
+	position     int64
+	erasureDelay time.Duration // of the round that was pending at the last payload, or 0
+}
 
 // VisitRecords calls visit for each record of a stored payload. Every error wraps ErrUndecodable.
 func (d *Decoder) VisitRecords(sequence uint64, stored []byte, visit func(Record) error) error {
@@ -73,6 +79,7 @@ func (d *Decoder) VisitRecords(sequence uint64, stored []byte, visit func(Record
 		return fmt.Errorf("%w: compressed WAL payload %d: %w", ErrUndecodable, sequence, err)
 	}
 	pin := Pin{sequence, d.position}
+	d.erasureDelay = 0
 	d.position += vfs.AlignUp(int64(len(payload)) + 1)
 	for len(payload) > 0 {
 		if len(payload) < 4 || uint64(binary.LittleEndian.Uint32(payload)) > uint64(len(payload)-4) {
@@ -83,7 +90,9 @@ func (d *Decoder) VisitRecords(sequence uint64, stored []byte, visit func(Record
 		record := Record{Kind: body.GetByte(), ID: body.GetUint(), Body: body, Pin: pin}
 		payload = payload[end:]
 		if record.Kind == recordOmittedBytes {
-			d.position += int64(uint32(record.ID))
+			if d.position += int64(uint32(record.ID)); record.ID == 0 {
+				d.erasureDelay = time.Duration(uint32(body.GetUint())) * time.Millisecond
+			}
 			continue
 		}
 		if record.Kind < RecordNodeState || record.Kind > RecordSyncedOffset || record.Kind == recordCompressed {

@@ -53,7 +53,7 @@ func (w *Writer) StartWrite() (retryDelay time.Duration) {
 		w.groupWriteStart = w.Now()
 	}
 	w.Events.HandleWALWriteStart()
-	isPadded := w.addPadding()
+	isPadded := w.savePendingErasure()
 	countedBytes := w.saveOmittedBytes()
 	w.writing, w.open.Buffer = w.open.Buffer, w.writing
 	w.writingWaiters, w.openWaiters = w.openWaiters, w.writingWaiters
@@ -159,6 +159,9 @@ func (w *Writer) StartWriter(log *wal.Log, decoder *Decoder, nodePin Pin) {
 	w.syncedSequence, w.openSequence = log.GetLastSequence(), log.GetLastSequence()+1
 	w.position, w.nodePin = decoder.position, nodePin
 	w.retention.locator.firstSequence = w.openSequence
+	if decoder.erasureDelay > 0 {
+		w.erasure.dueTime = w.Now() + max(decoder.erasureDelay, minErasureDelay)
+	}
 	w.observeLog(log)
 }
 
