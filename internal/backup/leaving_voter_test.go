@@ -13,7 +13,6 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/storage/segment"
@@ -55,6 +54,9 @@ func TestRestoreSkipsAFullVoterOnlyIfItIsLeaving(t *testing.T) {
 	t.Run("sole voter with a replacement", func(t *testing.T) {
 		f.otherNodes = []api.Node{{Node: controller.Node{ID: 2, State: controller.NodeActive}, IsAlive: true}}
 		f.group.Group = api.Group{ID: group.ID, Leader: fullNode, Voters: []ids.Node{fullNode}, TargetVoters: []ids.Node{2}}
-		expectedtest.RequireFailure(t, r.restoreGroup(t.Context(), group), "the disk is full")
+		f.group.Replicas = []api.Replica{{Node: 2, Report: &node.ReplicaReport{Gaps: []segment.Range{{End: 30}}}}}
+		receiver.Store(0)
+		require.NoError(t, r.restoreGroup(t.Context(), group))
+		require.EqualValues(t, 2, receiver.Load())
 	})
 }

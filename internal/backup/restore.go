@@ -178,21 +178,7 @@ func (r *restoration) restoreGroup(ctx context.Context, group controller.Group) 
 	var lostNodes []ids.Node
 	var refusal error // of a leaving node, whose disk may be full
 	for _, initialVoter := range group.InitialVoters {
-		attempt := func() error {
-			client, err := r.cluster.getNodeClient(ctx, initialVoter.Node)
-			if err != nil {
-				return err
-			}
-			var needs *node.RestoredReplica
-			err = r.cluster.runUpload(ctx, func() (err error) {
-				needs, err = client.RestoreReplica(ctx, upload.target, state, upload.copy.Offsets.Start)
-				return err
-			})
-			if err != nil || isUploaded {
-				return err
-			}
-			return upload.sendMissingData(ctx, client, needs)
-		}
+		attempt := func() error { return upload.restoreReplica(ctx, initialVoter.Node, state, !isUploaded) }
 		if r.isLeaving[initialVoter.Node] {
 			err = attempt() // it may be dead
 		} else {
@@ -215,7 +201,12 @@ func (r *restoration) restoreGroup(ctx context.Context, group controller.Group) 
 		}
 	}
 	if refusal != nil && !isUploaded {
-		return refusal
+		err := r.cluster.retryWithProgress(ctx, &upload.reportedEnd, func() error { return upload.restoreReplacement(ctx, lostNodes, state) })
+		if errors.Is(err, errNoReplacement) {
+			return refusal
+		} else if err != nil {
+			return fmt.Errorf("%w; its replacement: %w", refusal, err)
+		}
 	}
 	if 2*len(lostNodes) < len(group.InitialVoters) {
 		return nil
@@ -261,6 +252,46 @@ type groupUpload struct {
 	copy   *groupCopy
 	// reportedEnd is the offset below which the chunks are counted in the progress.
 	reportedEnd int64
+}
+
+// restoreReplica creates the replica of target from state unless it exists, and with shouldUpload sends what it lacks.
+func (u *groupUpload) restoreReplica(ctx context.Context, target ids.Node, state []byte, shouldUpload bool) error {
+	client, err := u.cluster.getNodeClient(ctx, target)
+	if err != nil {
+		return err
+	}
+	var needs *node.RestoredReplica
+	err = u.cluster.runUpload(ctx, func() (err error) {
+		needs, err = client.RestoreReplica(ctx, u.target, state, u.copy.Offsets.Start)
+		return err
+	})
+	if err != nil || !shouldUpload {
+		return err
+	}
+	return u.sendMissingData(ctx, client, needs)
+}
+
+var errNoReplacement = errors.New("no other node is to get the group")
+
+// restoreReplacement uploads to the node that takes the group from leavingNodes. Its replica can copy only what they hold,
+// and they cannot leave before it is complete.
+func (u *groupUpload) restoreReplacement(ctx context.Context, leavingNodes []ids.Node, state []byte) error {
+	group, err := u.cluster.describeReplicas(ctx, u.target.Group)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(group.TargetVoters, func(id ids.Node) bool { return !slices.Contains(leavingNodes, id) })
+	if index < 0 {
+		return errNoReplacement
+	}
+	target := group.TargetVoters[index]
+	// A replica that has not had its first checkpoint lacks nothing yet.
+	if !slices.ContainsFunc(group.Replicas, func(replica api.Replica) bool {
+		return replica.Node == target && replica.Report != nil && (hasGaps(replica.Report) || replica.Report.Position.LogEnd >= u.copy.Offsets.End)
+	}) {
+		return newTransientError("node %d has no replica of the group yet; repeat the command", target)
+	}
+	return u.restoreReplica(ctx, target, state, true)
 }
 
 func (u *groupUpload) sendMissingData(ctx context.Context, client *api.Client, needs *node.RestoredReplica) error {
