@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/replica"
+	"pacelog/internal/storage/segment"
 )
 
 func TestSnapshotSizeIncludesTheGapOfAFullLeader(t *testing.T) {
@@ -35,6 +35,7 @@ func TestFullReplicasServeACompactedLogThatEachHoldsInPart(t *testing.T) {
 	for _, m := range s.members {
 		s.moveToSegments(m)
 	}
+	expectedValues := readValues(t, s.leader.node, Linearizable, s.awaitCall)
 	for index, m := range s.members {
 		require.NoError(t, m.fs.FlipBit(m.listFullSegments()[0], 8*(50+150*int64(index))<<10))
 		s.fillToReserve(m)
@@ -48,5 +49,20 @@ func TestFullReplicasServeACompactedLogThatEachHoldsInPart(t *testing.T) {
 	for _, m := range s.members {
 		require.NotEmpty(t, m.getGroup().GetGaps())
 	}
-	expectedtest.RequireFailure(t, s.readLocalOffset(s.findLeader(), 0), ErrUnavailable.Error())
+	leader := s.findLeader()
+	require.Equal(t, expectedValues, readValues(t, leader.node, Linearizable, s.awaitCall))
+	require.ErrorIs(t, s.readLocalOffset(leader, 0), ErrUnavailable, "a local read would end before the records that replace others")
+	require.NoError(t, s.lookUpTimestamp(leader, Lookup{Kind: LookupMaxTimestamp}).Err)
+	term := int64(leader.getGroup().GetTerm())
+	for remaining := (segment.Range{End: leader.getGroup().GetState().NextOffset}); remaining.Start < remaining.End; {
+		s.awaitCall(func(done func(error)) {
+			leader.node.GetSnapshots().ReadSnapshotBlocks(testGroup, term, remaining, func(result *SnapshotBlocks, err error) {
+				if err == nil {
+					require.Equal(t, remaining.Start, result.Blocks[0].Start)
+					remaining.Start = result.Blocks[len(result.Blocks)-1].End
+				}
+				done(err)
+			})
+		})
+	}
 }

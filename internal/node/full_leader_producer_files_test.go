@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/replica"
+	"pacelog/internal/storage/vfs"
 )
 
 func TestFullLeaderWithoutItsProducerFilesServesABackup(t *testing.T) {
@@ -39,11 +39,29 @@ func TestFullLeaderWithoutItsProducerFilesServesABackup(t *testing.T) {
 	s.start(m)
 	s.runFor(2 * time.Minute)
 
+	require.Same(t, m, s.findLeader())
+	require.True(t, m.getGroup().GetProducerStore().HasGaps())
+	var snapshot *Snapshot
 	s.awaitCall(func(done func(error)) {
-		s.findLeader().node.GetSnapshots().TakeSnapshot(testGroup, replica.History{}, func(_ *Snapshot, snapshotErr error) {
-			err = snapshotErr
-			done(nil)
-		})
+		m.node.GetSnapshots().TakeSnapshot(testGroup, replica.History{}, func(result *Snapshot, err error) { snapshot = result; done(err) })
 	})
-	expectedtest.RequireFailure(t, err, "still loading its files")
+	require.ElementsMatch(t, s.second.getGroup().GetProducerStore().ListRunFiles(), snapshot.ProducerFiles)
+	for _, listed := range snapshot.ProducerFiles {
+		var content []byte
+		for int64(len(content)) < listed.SizeBytes {
+			s.awaitCall(func(done func(error)) {
+				m.node.GetSnapshots().ReadProducerFile(testGroup, listed.Name, int64(len(content)), func(part []byte, err error) {
+					content = append(content, part...)
+					done(err)
+				})
+			})
+		}
+		file, err := s.second.fs.Open(s.second.node.stores.GetStoreDirectory(s.second.getGroup())+"/"+listed.Name, vfs.Existing)
+		require.NoError(t, err)
+		expected := vfs.NewBuffer(len(content))
+		_, err = file.ReadAt(expected, 0)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		require.Equal(t, expected, content)
+	}
 }

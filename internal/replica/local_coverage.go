@@ -71,6 +71,12 @@ func (r *Replica) GetStoredEnd(offset int64) int64 {
 	return min(r.getReadableEnd(offset), findRangeEnd(r.localCoverage.coverage.Written, offset))
 }
 
+// GetWrittenEnd is GetStoredEnd including that compacted content. It is for a reader that goes on to the leader's log end
+// through other replicas, or fails, and so never takes the content for a complete state.
+func (r *Replica) GetWrittenEnd(offset int64) int64 {
+	return findRangeEnd(r.localCoverage.coverage.Written, offset)
+}
+
 func (r *Replica) getReadableEnd(offset int64) int64 {
 	heldEnd := r.state.NextOffset
 	for _, gap := range r.localCoverage.gaps {

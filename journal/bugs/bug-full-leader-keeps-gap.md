@@ -29,11 +29,13 @@ The model that wrote this found two more faults in the reads. A backfill that st
 unreadable, although it was no gap. And a read of a gap that waited for memory crashed the node if the leader had stepped down meanwhile,
 because it listed the followers of a replica that has none.
 
+A backup still waited while such a leader lacked files of evicted producers. It now lists its peers' files for its gaps, and passes on their content
+(`storage/producerstore/backup.go`). A larger share of the reserve would only have moved the threshold.
+
 ## Cost
 
 The handover still waits until the previous leader change is a minute old. Without any complete replica, a gap larger than half of the
 reserve stays until space is freed. Reads and backups of it cross the network twice. They and searches need a source of this release.
-A backup still waits while the leader lacks producer files and has less than half of its reserve.
 
 ## Tests
 
@@ -41,4 +43,4 @@ A backup still waits while the leader lacks producer files and has less than hal
 `TestFullLeaderServesALargeGapWithoutACompleteFollower` replaces an expected failure that required the leader to store more than its free space.
 `TestFullLeaderServesABackupOfItsGap`, `TestFullLeaderSearchesTimestampsInItsGap`, `TestFullLeaderServesTheSnapshotBeforeItsGap`,
 `TestQueuedGapReadFailsAfterItsLeaderStepsDown`.
-`TestFullLeaderWithoutItsProducerFilesServesABackup` is an expected failure.
+`TestFullLeaderWithoutItsProducerFilesServesABackup`.

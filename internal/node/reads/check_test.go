@@ -28,7 +28,7 @@ func TestReadInsideAGapIsRefusedAndRequestsBackfill(t *testing.T) {
 	f.ElectReplica(g)
 	term := g.GetTerm()
 	checkOffset := func(offset int64) error {
-		return service.checkRead(g, &GroupRead{NextOffset: offset, Position: g.GetPosition(true)}, term)
+		return service.checkRead(g, &GroupRead{NextOffset: offset, Position: g.GetPosition(true)}, term, false)
 	}
 	require.NoError(t, checkOffset(3))
 	require.ErrorIs(t, checkOffset(4), nodeerr.ErrOffsetOutOfRange)

@@ -38,6 +38,7 @@ type coldRead struct {
 	expiry     time.Duration
 	coverage   *segment.Coverage // at the start
 	readsGap   bool              // see gap_read.go
+	passesGaps bool
 	startTime  time.Duration
 	deadline   time.Duration // for the start of a chunk's I/O
 	job        *chunkJob     // the latest, or nil
@@ -52,11 +53,17 @@ type coldRead struct {
 }
 
 func (s *Service) startColdRead(g *group.Group, requested segment.Range, limitBytes int) *coldRead {
+	return s.startColdReadAcrossGaps(g, requested, limitBytes, false)
+}
+
+// startColdReadAcrossGaps takes Request.passesGaps.
+func (s *Service) startColdReadAcrossGaps(g *group.Group, requested segment.Range, limitBytes int, passesGaps bool) *coldRead {
 	read := &coldRead{
 		service: s, group: g, requested: requested, limitBytes: limitBytes, coverage: g.GetCoverage(),
 		nextOffset: requested.Start, startTime: s.Now(), deadline: s.Now() + chunkStartTimeout,
-		readsGap: requested.Start < requested.End && s.canReadGap(g, requested.Start),
 	}
+	canReadGap := requested.Start < requested.End && s.canReadGap(g, requested.Start)
+	read.passesGaps, read.readsGap = passesGaps || canReadGap, canReadGap && g.GetWrittenEnd(requested.Start) <= requested.Start
 	read.readChunk()
 	return read
 }
@@ -92,7 +99,7 @@ func (c *coldRead) readChunk() {
 		c.service.coldQueue = append(c.service.coldQueue, c.readChunk)
 		return
 	}
-	requested := segment.Range{Start: c.nextOffset, End: min(c.requested.End, g.GetStoredEnd(c.nextOffset))}
+	requested := segment.Range{Start: c.nextOffset, End: min(c.requested.End, getStoredEnd(g, c.nextOffset, c.passesGaps))}
 	if c.readsGap {
 		c.readGapChunk()
 		return
@@ -205,7 +212,7 @@ func (r *pendingRead) readColdPart(g *group.Group, part *GroupRead, limits coldL
 	read := s.findReadAhead(g, part)
 	if read == nil {
 		endOffset := min(r.request.getReadEnd(part), cmp.Or(r.request.searchEnd, math.MaxInt64))
-		read = s.startColdRead(g, segment.Range{Start: part.NextOffset, End: endOffset}, limits.readBytes)
+		read = s.startColdReadAcrossGaps(g, segment.Range{Start: part.NextOffset, End: endOffset}, limits.readBytes, r.request.passesGaps)
 	}
 	size := min(read.limitBytes, limits.clientBytes, s.estimateRawBytes(g, read.requested))
 	r.openCount++

@@ -32,8 +32,15 @@ func (s *Service) leadsWithGapOnFullDisk(g *group.Group) bool {
 	return g.GetLeaderTerm() != 0 && len(g.GetGaps()) > 0 && s.Backfill.IsOutOfSpace(g) && s.Stores.HasOpenStore(g)
 }
 
-// canReadGap reports whether a read of offset goes to another member. A gap also makes the compacted content before
-// it unreadable, if it lies below that content's compaction point.
+// getStoredEnd returns how far the store of g serves a read from offset. passesGaps is as in Request.
+func getStoredEnd(g *group.Group, offset int64, passesGaps bool) int64 {
+	if passesGaps {
+		return g.GetWrittenEnd(offset)
+	}
+	return g.GetStoredEnd(offset)
+}
+
+// canReadGap reports whether offset lies in a gap that other members serve, or in compacted content before such a gap.
 func (s *Service) canReadGap(g *group.Group, offset int64) bool {
 	return s.leadsWithGapOnFullDisk(g) && offset < g.GetGaps()[len(g.GetGaps())-1].End &&
 		g.GetStoredEnd(offset) <= offset && !s.isInMemory(g, offset)

@@ -68,7 +68,7 @@ func (s *Service) canSearch(g *group.Group, lookup *Lookup) bool {
 	}
 	if offsets := lookup.searchRange; offsets != nil {
 		return offsets.Start >= g.GetState().LogStart && offsets.Start < min(offsets.End, g.GetState().NextOffset) &&
-			(g.GetStoredEnd(offsets.Start) > offsets.Start || s.isInMemory(g, offsets.Start))
+			(g.GetWrittenEnd(offsets.Start) > offsets.Start || s.isInMemory(g, offsets.Start))
 	}
 	_, appliedOffset := g.GetAppliedPoint()
 	return appliedOffset == g.GetState().NextOffset
@@ -116,7 +116,7 @@ func (s *Service) findTimestamp(g *group.Group, lookup *Lookup, result LookupRes
 	if lookup.searchRange != nil {
 		within = *lookup.searchRange
 	}
-	stored := segment.Range{Start: within.Start, End: g.GetStoredEnd(within.Start)}
+	stored := segment.Range{Start: within.Start, End: getStoredEnd(g, within.Start, lookup.searchRange != nil)}
 	var recent []batch.Batch
 	end := max(stored.Start, stored.End)
 	g.VisitRecent(end, func(data batch.Batch) bool {
@@ -159,7 +159,7 @@ func (s *Service) findTimestamp(g *group.Group, lookup *Lookup, result LookupRes
 			return
 		}
 		// The search skips any range that the store has dropped meanwhile. A closed replica's coverage is stale.
-		isIntact := !g.IsClosed && g.GetCoverage().DamageCount == damageCount && g.GetStoredEnd(stored.Start) >= stored.End
+		isIntact := !g.IsClosed && g.GetCoverage().DamageCount == damageCount && getStoredEnd(g, stored.Start, lookup.searchRange != nil) >= stored.End
 		result.OffsetTerm = g.GetTermStarts().GetTermAtOffset(result.Offset)
 		if err != nil || !isIntact {
 			result.Err = nodeerr.ErrUnavailable

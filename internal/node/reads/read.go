@@ -168,7 +168,7 @@ func (r *pendingRead) checkPart(index int) {
 		part.Err = r.checkFollowerPart(index)
 	}
 	if part.Err == nil {
-		part.Err = r.service.checkRead(state.group, part, state.leaderTerm)
+		part.Err = r.service.checkRead(state.group, part, state.leaderTerm, r.request.passesGaps)
 	}
 }
 
@@ -205,7 +205,7 @@ func (r *pendingRead) shouldEndWait() bool {
 	return r.request.ShouldEndWait != nil && r.request.ShouldEndWait()
 }
 
-func (s *Service) checkRead(g *group.Group, part *GroupRead, leaderTerm uint64) error {
+func (s *Service) checkRead(g *group.Group, part *GroupRead, leaderTerm uint64, passesGaps bool) error {
 	position := &part.Position
 	switch {
 	case g.IsClosed || (leaderTerm != 0 && leaderTerm != g.GetLeaderTerm()):
@@ -217,7 +217,7 @@ func (s *Service) checkRead(g *group.Group, part *GroupRead, leaderTerm uint64) 
 	case part.NextOffset >= position.LogEnd && position.LogEnd == g.GetState().NextOffset:
 		return nil // nothing to read yet
 	case part.NextOffset < position.LogEnd &&
-		(s.isInMemory(g, part.NextOffset) || g.GetStoredEnd(part.NextOffset) > part.NextOffset):
+		(s.isInMemory(g, part.NextOffset) || getStoredEnd(g, part.NextOffset, passesGaps) > part.NextOffset):
 		return nil
 	}
 	s.Backfill.RequireBackfill(g)

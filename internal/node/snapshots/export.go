@@ -57,29 +57,37 @@ type SnapshotBlocks struct {
 func (s *Service) TakeSnapshot(id ids.Group, earlier replica.History, done func(*Snapshot, error)) {
 	s.Loop.Post(func() {
 		s.Access.ConfirmLeader(id, func(g *group.Group, err error) {
-			if err == nil && (!s.Stores.HasOpenStore(g) || g.GetProducerStore().HasGaps()) {
-				err = fmt.Errorf("the leader is still loading its files: %w", nodeerr.ErrUnavailable)
-			}
 			if err != nil {
 				done(nil, err)
 				return
 			}
-			var pagePurgePoint *int64
-			if state := g.GetState(); state.Aborted.GetPageEnd(state.NextOffset) > 0 {
-				pagePurgePoint = new(max(state.PurgePoint, g.GetCoverage().PurgedThrough))
-			}
-			done(&Snapshot{
-				UnstableOffsetCount: g.GetState().NextOffset - g.GetState().GetMaxCompactionPoint(),
-				AbortedStart:        g.GetState().Aborted.Start, PagePurgePoint: pagePurgePoint,
-				Term: int64(g.GetTerm()), Offsets: segment.Range{Start: g.GetState().LogStart, End: g.GetState().NextOffset},
-				State: g.EncodeSnapshot(), ProducerFiles: g.GetProducerStore().ListRunFiles(),
-				StoredBytes: estimateLogBytes(g),
-				History:     g.GetRecentHistory(), ContinuesEarlier: g.ContinuesHistory(&earlier),
-				CompactedThrough: g.GetCoverage().CompactedThrough, LostRanges: g.GetState().ListLostRanges(),
-				LostSettings: g.ExportLostSettings(), MinDeletionAgeMillis: new(min(s.Now()-g.DeletionTime, g.GetLeaderAge()).Milliseconds()),
-			}, nil)
+			term := g.GetTerm()
+			g.GetProducerStore().ListBackupFiles(func(files []producerstore.RunFile, isComplete bool) {
+				if isComplete && s.Stores.HasOpenStore(g) && g.GetTerm() == term {
+					done(s.buildSnapshot(g, earlier, files), nil)
+				} else {
+					done(nil, fmt.Errorf("the leader is still loading its files: %w", nodeerr.ErrUnavailable))
+				}
+			})
 		})
 	})
+}
+
+func (s *Service) buildSnapshot(g *group.Group, earlier replica.History, producerFiles []producerstore.RunFile) *Snapshot {
+	var pagePurgePoint *int64
+	if state := g.GetState(); state.Aborted.GetPageEnd(state.NextOffset) > 0 {
+		pagePurgePoint = new(max(state.PurgePoint, g.GetCoverage().PurgedThrough))
+	}
+	return &Snapshot{
+		UnstableOffsetCount: g.GetState().NextOffset - g.GetState().GetMaxCompactionPoint(),
+		AbortedStart:        g.GetState().Aborted.Start, PagePurgePoint: pagePurgePoint,
+		Term: int64(g.GetTerm()), Offsets: segment.Range{Start: g.GetState().LogStart, End: g.GetState().NextOffset},
+		State: g.EncodeSnapshot(), ProducerFiles: producerFiles,
+		StoredBytes: estimateLogBytes(g),
+		History:     g.GetRecentHistory(), ContinuesEarlier: g.ContinuesHistory(&earlier),
+		CompactedThrough: g.GetCoverage().CompactedThrough, LostRanges: g.GetState().ListLostRanges(),
+		LostSettings: g.ExportLostSettings(), MinDeletionAgeMillis: new(min(s.Now()-g.DeletionTime, g.GetLeaderAge()).Milliseconds()),
+	}
 }
 
 // SetDeletionHold makes DeleteRecords wait on this replica for the next group.MaxDeletionHold, or ends that hold.
@@ -124,7 +132,7 @@ func (s *Service) ReadSnapshotBlocks(id ids.Group, term int64, offsets segment.R
 		}
 		maxBytes, result := s.CatchUp.TakeReplayBytes(), &SnapshotBlocks{}
 		var batches []segment.Batch
-		if g.GetStoredEnd(offsets.Start) > offsets.Start {
+		if g.GetWrittenEnd(offsets.Start) > offsets.Start { // a backup fails unless it gets every later offset too
 			// A purge commits only once every member is compacted through it. Backfill copies their blocks without that mark.
 			result.CleanPoint = max(g.GetCoverage().CompactedThrough, g.GetState().PurgePoint)
 		} else if batches = g.GetBatchesInMemory(offsets, maxBytes); len(batches) == 0 {

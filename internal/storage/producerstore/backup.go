@@ -1,11 +1,13 @@
 package producerstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/wire"
 )
@@ -27,6 +29,55 @@ func (s *Store) ListRunFiles() (files []RunFile) {
 	return files
 }
 
+// ListBackupFiles calls done with ListRunFiles, and whether they leave no gap at that time. If the disk has no space to fill
+// the gaps, it adds runs of the sources, which ReadRunFile then passes on.
+func (s *Store) ListBackupFiles(done func(files []RunFile, isComplete bool)) {
+	if !s.HasGaps() || !s.isLoaded || s.host.HasDiskSpace() {
+		done(s.ListRunFiles(), !s.HasGaps())
+		return
+	}
+	s.listSourceFiles(nil, nil, done)
+}
+
+// listSourceFiles adds runs of the sources to files until covered, their sorted ranges, includes every gap.
+func (s *Store) listSourceFiles(files []RunFile, covered []segment.Range, done func([]RunFile, bool)) {
+	missing := segment.SubtractRanges(s.gaps, covered)
+	if len(missing) == 0 || s.isClosed {
+		done(append(s.ListRunFiles(), files...), !s.isClosed)
+		return
+	}
+	var found header
+	s.askSources(s.host.ListSources(), encodeChunkRequest(0, runID{}, missing[:1]), func(id runID, blocks []byte) bool {
+		var err error
+		found, err = id.decodeHeader(blocks)
+		return err == nil && id.Start < missing[0].End && missing[0].Start < id.End
+	}, func(isAccepted bool) {
+		if !isAccepted {
+			done(nil, false)
+			return
+		}
+		covered = append(segment.SubtractRanges(covered, []segment.Range{found.Range}), found.Range)
+		slices.SortFunc(covered, func(a, b segment.Range) int { return cmp.Compare(a.Start, b.Start) })
+		s.listSourceFiles(append(files, RunFile{found.formatName(), found.blockCount * blockBytes}), covered, done)
+	})
+}
+
+// askSources sends request to each of sources in turn, until acceptChunk takes a reply.
+func (s *Store) askSources(sources []Source, request []byte, acceptChunk func(id runID, blocks []byte) bool, done func(isAccepted bool)) {
+	if len(sources) == 0 || s.isClosed {
+		done(false)
+		return
+	}
+	sources[0](request, func(reply []byte) {
+		r := wire.Reader{Buffer: reply}
+		if id := decodeRunID(&r); len(r.Buffer) > 0 && acceptChunk(id, r.Buffer) {
+			done(true)
+		} else {
+			s.askSources(sources[1:], request, acceptChunk, done)
+		}
+	})
+}
+
 // ReadRunFile calls done with the next verified part of a run from position, which is a multiple of vfs.Alignment.
 func (s *Store) ReadRunFile(name string, position int64, done func([]byte, error)) {
 	id, isRun := parseName(name)
@@ -34,12 +85,17 @@ func (s *Store) ReadRunFile(name string, position int64, done func([]byte, error
 		done(nil, fmt.Errorf("invalid producer file %.100q or position %d", name, position))
 		return
 	}
-	var request wire.Writer
-	request.PutInt(position / blockBytes)
-	id.encode(&request)
-	s.ServeChunk(request.Buffer, func(reply []byte) {
-		if r := (wire.Reader{Buffer: reply}); decodeRunID(&r) == id && len(r.Buffer) > 0 {
-			done(r.Buffer, nil)
+	sources := []Source{s.ServeChunk}
+	if s.HasGaps() && s.isLoaded && !s.isClosed {
+		sources = append(sources, s.host.ListSources()...)
+	}
+	var part []byte
+	s.askSources(sources, encodeChunkRequest(position/blockBytes, id, nil), func(servedID runID, blocks []byte) bool {
+		part = slices.Clone(blocks) // a peer's frame is reused
+		return servedID == id
+	}, func(isAccepted bool) {
+		if isAccepted {
+			done(part, nil)
 		} else {
 			done(nil, ErrRunUnavailable)
 		}

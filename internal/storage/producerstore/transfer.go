@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pacelog/internal/storage/iosched"
+	"pacelog/internal/storage/segment"
 	"pacelog/internal/storage/vfs"
 	"pacelog/internal/wire"
 )
@@ -75,15 +76,19 @@ func (s *Store) startTransfer() {
 	}
 }
 
-func (s *Store) requestChunk() {
-	t := s.transfer
+func encodeChunkRequest(blockIndex int64, id runID, gaps []segment.Range) []byte {
 	var request wire.Writer
-	request.PutInt(t.nextIndex)
-	t.remote.runID.encode(&request)
-	for _, gap := range s.gaps {
+	request.PutInt(blockIndex)
+	id.encode(&request)
+	for _, gap := range gaps {
 		encodeRange(&request, gap)
 	}
-	t.source(request.Buffer, func(reply []byte) {
+	return request.Buffer
+}
+
+func (s *Store) requestChunk() {
+	t := s.transfer
+	t.source(encodeChunkRequest(t.nextIndex, t.remote.runID, s.gaps), func(reply []byte) {
 		if !s.isClosed && !s.acceptChunk(reply) {
 			s.endTransfer(false)
 		}
