@@ -151,7 +151,7 @@ func (n *Node) connectComponents(config Config, environment Environment, disks *
 	})
 	n.compactor.Init(n.process, compactor.Dependencies{
 		Scheduler: n.scheduler, Disk: &n.disk, Stores: &n.stores, Flusher: &n.flusher, Backfill: &n.backfill,
-		Health: &n.health, Peers: &n.peers, Deferral: &n.deferral, CatchUp: n.catchUp,
+		Health: &n.health, Peers: &n.peers, Deferral: &n.deferral, CatchUp: n.catchUp, Reuse: &n.reuse,
 	})
 	n.costs = make([]diskcosts.Keeper, len(disks.Members))
 	for disk, scheduler := range n.scheduler.ListSchedulers() {

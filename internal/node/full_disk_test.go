@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/storage/vfs"
@@ -171,9 +169,8 @@ func TestFullFollowerWhoseGapStartsWithMoreLiveDataThanItsReserve(t *testing.T) 
 	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
 	s.runFor(2 * time.Minute)
 	require.Less(t, s.leader.getGroup().GetCoverage().RawBytes, int64(1<<20))
-	var err error
-	if s.third.node.disk.IsFull() {
-		err = errors.New("the follower's disk is still full")
-	}
-	expectedtest.RequireFailure(t, err, "still full")
+	require.False(t, s.third.node.disk.IsFull())
+	require.True(t, s.third.getGroup().IsInStep())
+	require.Zero(t, s.third.getGroup().GetCoverage().DamageCount)
+	require.Equal(t, readValues(t, s.leader.node, Linearizable, s.awaitCall), readValues(t, s.third.node, Local, s.awaitCall))
 }

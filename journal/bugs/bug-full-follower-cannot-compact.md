@@ -12,19 +12,22 @@ A pass needed the whole log below the committed point, and the backfill of that 
 
 On a full disk, the start of the first gap serves as the target (`getCompactionTarget`). Passes and backfill then alternate.
 
-## Still open
+That left a follower full if only records in its gap replace its garbage, and more live data than half of its reserve precedes them. After 15 s without
+progress, it now asks its peers for the size of each of its files' ranges (`node/compactor/replacement.go`). If one holds a range in at most seven eighths of the
+space, and that fits above a sixteenth of the reserve, the file is suspended and backfill replaces it. The node does so for one file at a time. The file is deleted only
+once its replacement is durable, and is served again if none arrives. `node/diskspace/space.go` now lists who may use which part of the reserve.
 
-If only records in the gap replace the follower's garbage, and more live data than half of its reserve precedes them, it stays full. It
-could discard its own copy and fetch the snapshot. That was not built: it would delete records on the word of an announcement that may be
-old, and would repeat without end where the live data does not fit.
+## Failed attempts
+
+The first version suspended a file per group without asking for sizes. A model that had not written it showed that 24 groups on a slow link used up the reserve before any file
+was replaced whole, and it was undone. Discarding the follower's copy was not built: it would delete records on the word of an announcement that may be old.
+
+## Cost
+
+The live part of the replaced files crosses the network again. A follower still stays full if even the compacted version of each file exceeds about a fifth of its reserve:
+with full segments of 16 MiB that lose half of their records, on disks below about 750 MB.
 
 ## Tests
 
-`TestFullFollowerCompactsWhatPrecedesItsGap`. `TestFullFollowerWhoseGapStartsWithMoreLiveDataThanItsReserve` is an expected failure.
-
-## Failed attempt
-
-The follower suspended its files one at a time, and backfill replaced each by a peer's compacted range, using all but a sixteenth of the reserve. That
-passed with one group. A model that had not written it showed that 24 groups on a slow link suspended a file together, so the reserve ended before any
-was replaced whole. The disk stayed at 0 bytes free instead of 50 MiB, and the change was undone. One replacement per node, started only if the
-free space exceeds the file's size, was not tried.
+`TestFullFollowerCompactsWhatPrecedesItsGap`, `TestFullFollowerWhoseGapStartsWithMoreLiveDataThanItsReserve`, `TestFullFollowerOfManyGroupsReplacesOneFileAtATime`,
+`TestFullFollowerReplacesItsFilesAcrossAPowerLoss`, `TestFullFollowerKeepsAFileThatNoPeerReplaces`, `TestFullFollowerReplacesNoFileWithLiveData`.

@@ -49,6 +49,7 @@ type Scheduler interface {
 type Disk interface {
 	GetStoreError() error
 	HasBackfillSpace(isSnapshot bool) bool
+	HasReplacementSpace(byteCount int64) bool
 }
 
 // Peers is implemented by peers.Table.
@@ -93,6 +94,7 @@ type Flusher interface {
 // Compactor is implemented by compactor.Runner.
 type Compactor interface {
 	GetCompactionPressure(g *group.Group) float64
+	IsReplacingFile(g *group.Group, isSnapshot bool) bool
 	MustPauseBackfill(g *group.Group) bool
 }
 

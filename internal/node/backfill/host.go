@@ -32,7 +32,8 @@ func (c *Coordinator) HasDiskSpace(id ids.Group, isSnapshot bool) bool {
 		return true
 	}
 	g := c.Groups.FindGroup(id)
-	return g != nil && leadsWithoutSuccessor(g) && c.Disk.HasBackfillSpace(true)
+	return g != nil && (leadsWithoutSuccessor(g) && c.Disk.HasBackfillSpace(true) ||
+		c.Compactor.IsReplacingFile(g, isSnapshot) && c.Disk.HasReplacementSpace(0))
 }
 
 // leadsWithoutSuccessor reports that no other live voter is complete or has the space to become so. The leader's

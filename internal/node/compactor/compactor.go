@@ -18,6 +18,7 @@ type Runner struct {
 	compactionCount int
 	tasks           []*slotTask // those with a slot, and the abandoned ones
 	maxDebt         float64     // of compaction, among the replicas
+	replacement     replacement
 }
 
 // Init must precede any other call.
@@ -40,6 +41,7 @@ type groupState struct {
 	earlierTarget compaction.Target
 	sampling      samplingState
 	settings      settingsState
+	round         replacementRound
 	// protectedBytes estimates, and maxProtectedBytes bounds, the records within the minimum compaction lag.
 	protectedBytes, maxProtectedBytes int64
 	unstableBytes, maxUnstableBytes   int64 // see refreshUnstableBytes

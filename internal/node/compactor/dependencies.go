@@ -20,6 +20,7 @@ type Dependencies struct {
 	Backfill  Backfill
 	CatchUp   CatchUp
 	Health    Health
+	Reuse     Reuse
 }
 
 // Scheduler is implemented by iosched.Scheduler.
@@ -38,6 +39,7 @@ type Peers interface {
 type Disk interface {
 	GetFreeBytes() int64
 	GetReserveBytes() int64
+	HasReplacementSpace(byteCount int64) bool
 	IsFull() bool
 }
 
@@ -47,6 +49,7 @@ type Stores interface {
 	HasOpenStore(g *group.Group) bool
 	HasOtherReplicaInStep(g *group.Group) bool
 	NoteStoreError(g *group.Group, operation string, err error)
+	RefreshFromStore(g *group.Group)
 	SuspendHungRead(g *group.Group, requested segment.Range, maxBytes int) bool
 	PauseForDeletion(g *group.Group, byteCount int64, resume func())
 	RunStoreJob(g *group.Group, class iosched.Class, estimatedBytes int, run func(*segment.Store) (vfs.Usage, error),
@@ -62,6 +65,12 @@ type Flusher interface {
 type Backfill interface {
 	IsEndingBypass() bool
 	IsPartOfEveryQuorum(g *group.Group) bool
+	RequireBackfill(g *group.Group)
+}
+
+// Reuse is implemented by reuse.Service.
+type Reuse interface {
+	FindPeerSize(g *group.Group, offsets segment.Range, maxBytes int64, done func(storedBytes int64, isFound bool))
 }
 
 // CatchUp is implemented by catchup.Engine.

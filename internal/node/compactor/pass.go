@@ -39,6 +39,7 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 	}
 	c.updateCompactionTarget(g)
 	c.reportWriteError(g)
+	c.advanceReplacement(g)
 	if state.sampling.sampler == nil {
 		c.openSampler(g)
 		return
@@ -60,6 +61,7 @@ func (c *Runner) SurveyCompaction(g *group.Group, survey *Survey) {
 func (c *Runner) StartNextCompaction(survey *Survey) {
 	isSlotNeeded := survey.next != nil && c.compactionCount >= MaxCompactionCount
 	defer c.abandonHungTasks(isSlotNeeded) // it may open a gap, which survey does not reflect
+	c.finishReplacement()
 	c.maxDebt = survey.maxDebt
 	c.Scheduler.SetPressure(iosched.Compaction, survey.maxDebt)
 	if survey.next == nil || c.compactionCount >= MaxCompactionCount {
@@ -92,7 +94,7 @@ func (c *Runner) getCompactionTarget(g *group.Group) compaction.Target {
 	if g.HasGapBelow(target.CompactionPoint) {
 		prefix := target
 		prefix.CompactionPoint = g.GetGaps()[0].Start
-		if compaction.IsNeeded(g.GetCoverage(), prefix) && c.Disk.IsFull() {
+		if compaction.IsNeeded(g.GetCoverage(), prefix) && c.Disk.IsFull() && !getState(g).round.isActive { // or a pass would follow each replaced file
 			return prefix
 		}
 	}

@@ -98,16 +98,32 @@ func (m *Monitor) RecordStoreError(id ids.Group, operation string, err error) {
 	m.storeError, m.storeErrTime = err, m.Now()
 }
 
-// HasBackfillSpace gives snapshots half of the reserve: a gap below the compaction point blocks compaction.
-// Backfill can write more than a small reserve in spacePollInterval, so the bytes that freeBytes does not reflect
-// count as used.
+// The reserve is for work that frees space. A read or a backup never needs it, because a leader passes on what it cannot store.
+//
+//	Writer                                                      Stops at
+//	clients, and the backfill of entries                        the reserve
+//	the backfill of a snapshot, which compaction waits for      half of it
+//	the replacement of one file by a peer's smaller version     a sixteenth of it
+//	compaction, deletion, the flush and the catalog             a full file system
+
+// HasBackfillSpace applies the first two rows.
 func (m *Monitor) HasBackfillSpace(isSnapshot bool) bool {
-	minFreeBytes := m.GetReserveBytes()
 	if isSnapshot {
-		minFreeBytes /= 2
+		return m.hasSpaceAbove(m.GetReserveBytes()/2, 0)
 	}
+	return m.hasSpaceAbove(m.GetReserveBytes(), 0)
+}
+
+// HasReplacementSpace applies the third row to a backfill of byteCount.
+func (m *Monitor) HasReplacementSpace(byteCount int64) bool {
+	return m.hasSpaceAbove(m.GetReserveBytes()/16, byteCount)
+}
+
+// hasSpaceAbove reports whether minFreeBytes remain after a backfill of byteCount. Backfill can write more than a small
+// reserve in spacePollInterval, so the bytes that freeBytes does not reflect count as used.
+func (m *Monitor) hasSpaceAbove(minFreeBytes, byteCount int64) bool {
 	unmeasuredBytes := m.CatchUp.GetWrittenBytes() - m.measuredBackfillBytes + m.CatchUp.GetPendingWriteBytes()
-	return !m.isBelow(minFreeBytes + preallocationFactor*unmeasuredBytes)
+	return !m.isBelow(minFreeBytes + preallocationFactor*(unmeasuredBytes+byteCount))
 }
 
 // GetGrowthRate returns the growth of the used space in bytes per second.

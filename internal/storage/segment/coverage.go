@@ -28,7 +28,7 @@ type Coverage struct {
 	HasSuspendedRanges bool // see RetrySuspendedRange
 	HasSkippedFiles    bool // see ReleaseSkippedFiles
 	HasReloadableFiles bool // see ReloadFile
-	// HungRanges are suspended because a read did not return. No error has shown that they are damaged.
+	// HungRanges are suspended because a read did not return, or for their replacement. No error has shown that they are damaged.
 	HungRanges []Range
 	// PartialExtents are the remainders of the files whose first records a compaction has replaced, and which still hold them.
 	PartialExtents []Range

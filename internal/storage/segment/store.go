@@ -45,7 +45,7 @@ type segmentFile struct {
 	// replacedEnd is what this process has written to the header, or 0. Store.syncMutex guards it.
 	replacedEnd   int64
 	appendTimeCap int64 // see CapAppendTimes; 0 if there is none
-	// hasHungRead reports that SuspendFiles has suspended the file, and no retry has failed since.
+	// hasHungRead reports that SuspendFiles or SuspendForReplacement has suspended the file, and no retry has failed since.
 	hasHungRead bool
 	// hasUnwritableHeader reports a media error while replacedEnd was written.
 	hasUnwritableHeader bool

@@ -48,6 +48,20 @@ func (s *Store) SuspendFiles(requested Range, maxBytes int) {
 	}
 }
 
+// SuspendForReplacement suspends the durable part of replaced, so that a peer's blocks can take its place. That is no damage,
+// but the retry of a hung read applies: it waits while backfill advances. It does no I/O.
+func (s *Store) SuspendForReplacement(replaced Range) {
+	s.update(func() {
+		for _, current := range slices.Clone(s.extents) {
+			if part := current.intersect(replaced).intersect(current.file.durable.Range); !part.isEmpty() {
+				current.file.hasHungRead = true
+				s.addSuspended(current.file, part, false)
+				s.dropRange(current.file, part)
+			}
+		}
+	})
+}
+
 func (s *Store) setHungRead(file *segmentFile, hasHungRead bool) {
 	s.update(func() { file.hasHungRead = hasHungRead })
 }
