@@ -22,6 +22,8 @@ once its replacement is durable, and is served again if none arrives. `node/disk
 The first version suspended a file per group without asking for sizes. A model that had not written it showed that 24 groups on a slow link used up the reserve before any file
 was replaced whole, and it was undone. Discarding the follower's copy was not built: it would delete records on the word of an announcement that may be old.
 
+The second version ended its round as soon as the disk was no longer full. Backfill then filled it again, so real processes replaced one file every 15 s.
+
 ## Cost
 
 The live part of the replaced files crosses the network again. A follower still stays full if even the compacted version of each file exceeds about a fifth of its reserve:

@@ -43,8 +43,12 @@ func (c *Runner) IsReplacingFile(g *group.Group, isSnapshot bool) bool {
 }
 
 func (c *Runner) needsReplacement(g *group.Group) bool {
-	return !g.IsClosed && g.HasGapBelow(getCommittedTarget(g).CompactionPoint) && c.Disk.IsFull() && g.LedTerm == 0 &&
-		c.Stores.HasOtherReplicaInStep(g)
+	return !g.IsClosed && g.HasGapBelow(getCommittedTarget(g).CompactionPoint) && g.LedTerm == 0 && c.Stores.HasOtherReplicaInStep(g)
+}
+
+// lacksSpace lets a round go on to twice the reserve. Otherwise backfill would fill the disk again after each file.
+func (c *Runner) lacksSpace(g *group.Group) bool {
+	return c.Disk.IsFull() || getState(g).round.isActive && c.Disk.GetFreeBytes() < 2*c.Disk.GetReserveBytes()
 }
 
 // canSuspendFile is false while a rewrite or a repair uses the replica's files.
@@ -67,7 +71,7 @@ func (c *Runner) advanceReplacement(g *group.Group) {
 	case !c.needsReplacement(g):
 		*round = replacementRound{}
 		return
-	case c.replacement.group != nil || !c.canSuspendFile(g):
+	case !c.lacksSpace(g) || c.replacement.group != nil || !c.canSuspendFile(g):
 		return
 	}
 	gapStart := g.GetGaps()[0].Start
@@ -90,7 +94,7 @@ func (c *Runner) advanceReplacement(g *group.Group) {
 func (c *Runner) startReplacement(g *group.Group, part segment.Part) {
 	c.replacement = replacement{group: g, offsets: part.Range}
 	c.Reuse.FindPeerSize(g, part.Range, part.StoredBytes-part.StoredBytes/minSavingDivisor, func(peerBytes int64, isFound bool) {
-		if !isFound || !c.needsReplacement(g) || !c.canSuspendFile(g) || !c.Disk.HasReplacementSpace(peerBytes) {
+		if !isFound || !c.needsReplacement(g) || !c.lacksSpace(g) || !c.canSuspendFile(g) || !c.Disk.HasReplacementSpace(peerBytes) {
 			c.replacement = replacement{}
 			return
 		}
