@@ -12,15 +12,35 @@ import (
 	"pacelog/test/testcluster"
 )
 
+// omitTopicIDs lets franz-go continue in a topic's successor. It would stop at a change of the ID.
+func omitTopicIDs() kgo.Opt {
+	versions := kversion.Stable()
+	versions.SetMaxKeyVersion(kmsg.Metadata.Int16(), 9)
+	versions.SetMaxKeyVersion(kmsg.Produce.Int16(), 12)
+	return kgo.MaxVersions(versions)
+}
+
+func TestTransactionAcrossARecreationOfItsTopicCommits(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, singleNode)
+	for name, deletionFlags := range map[string][]string{"hidden": nil, "purged": {"--purge"}} {
+		c.CreateTopic(api.CreateTopicRequest{Name: name})
+		client := c.NewKafkaClient(kgo.TransactionalID(name), kgo.DefaultProduceTopic(name), kgo.TransactionTimeout(testcluster.Timeout), omitTopicIDs())
+		writeTransaction(t, client, "k=first")
+		c.MustRun("", append([]string{"topic", "delete", name, "--force"}, deletionFlags...)...)
+		c.CreateTopic(api.CreateTopicRequest{Name: name})
+		require.NoError(t, client.ProduceSync(t.Context(), kgo.StringRecord("second")).FirstErr())
+		require.NoError(t, client.EndTransaction(t.Context(), kgo.TryCommit), name)
+		waitForOutput(c, "second\n", "consume", name)
+	}
+}
+
 func TestTransactionAcrossARestoreOfItsTopicDoesNotCommit(t *testing.T) {
 	t.Parallel()
 	c, directory := testcluster.Start(t, singleNode), t.TempDir()
-	versions := kversion.Stable() // without topic IDs, at whose change franz-go would stop
-	versions.SetMaxKeyVersion(kmsg.Metadata.Int16(), 9)
-	versions.SetMaxKeyVersion(kmsg.Produce.Int16(), 12)
 	for name, deletionFlags := range map[string][]string{"hidden": nil, "purged": {"--purge"}} {
 		c.CreateTopic(api.CreateTopicRequest{Name: name})
-		client := c.NewKafkaClient(kgo.TransactionalID(name), kgo.DefaultProduceTopic(name), kgo.TransactionTimeout(testcluster.Timeout), kgo.MaxVersions(versions))
+		client := c.NewKafkaClient(kgo.TransactionalID(name), kgo.DefaultProduceTopic(name), kgo.TransactionTimeout(testcluster.Timeout), omitTopicIDs())
 		writeTransaction(t, client, "k=first")
 		createBackup(t, c, directory)
 		c.MustRun("", append([]string{"topic", "delete", name, "--force"}, deletionFlags...)...)

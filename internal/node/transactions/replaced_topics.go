@@ -7,8 +7,9 @@ import (
 	"pacelog/internal/ids"
 )
 
-// A producer identifies a partition by its topic's name. If that topic is deleted and then created or restored during a
-// transaction, the successor has only the transaction's later records, so the transaction must not commit.
+// A producer identifies a partition by its topic's name. If that topic is deleted and then restored during a transaction,
+// the successor continues its log, but has only the transaction's later records, so the transaction must not commit. A created
+// successor has none of the earlier log, so the transaction commits as after the deletion of any of its topics.
 
 // abortIfTopicWasReplaced precedes the commit of e's ongoing transaction. It returns ErrMarkersPending, which blocks
 // the request, while the catalog lacks one of several groups.
@@ -21,13 +22,13 @@ func (p *partition) abortIfTopicWasReplaced(e *entry) error {
 	if e.hasPendingMarkers() || !hasReplacedTopic(catalog, &e.ongoing) {
 		return nil
 	}
-	p.service.Logger.Warn("aborting a transaction that has written to a deleted topic and to its successor", "transactional_id", e.id)
+	p.service.Logger.Warn("aborting a transaction that has written to a deleted topic and to its restored successor", "transactional_id", e.id)
 	e.abortForTimeout(p)
 	p.saveChange(e)
 	return nil
 }
 
-// hasReplacedTopic reports whether t has a group of a deleted topic, and one of another topic that may have taken its name.
+// hasReplacedTopic reports whether t has a group of a deleted topic, and one of a restored topic that may have taken its name.
 func hasReplacedTopic(catalog *controller.Catalog, t *transaction) bool {
 	hasPurgedGroup, hasHiddenGroup := false, false
 	for _, id := range t.groups {
@@ -37,14 +38,16 @@ func hasReplacedTopic(catalog *controller.Catalog, t *transaction) bool {
 		return false
 	}
 	topicByName := map[string]*controller.Topic{}
-	for _, id := range t.groups {
+	// A successor has higher group IDs, so it follows the topic that it has replaced.
+	for _, id := range slices.Sorted(slices.Values(t.groups)) {
 		if catalog.Groups[id] == nil {
 			continue
 		}
 		topic := catalog.Topics[catalog.Groups[id].Topic]
 		name := topic.GetPublicName()
 		// The catalog has forgotten the name of a purged topic, but not when a name became free.
-		if other := topicByName[name]; other != nil && other != topic || hasPurgedGroup && catalog.GetNameReleaseTime(name) >= t.startTime {
+		other := topicByName[name]
+		if topic.Restore != nil && (other != nil && other != topic || hasPurgedGroup && catalog.GetNameReleaseTime(name) >= t.startTime) {
 			return true
 		}
 		topicByName[name] = topic
