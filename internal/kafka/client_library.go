@@ -43,6 +43,7 @@ const (
 	acceptsLateEmptyBatch
 	takesEmptyBatchForLargeRecord
 	reportsCoordinatorErrorsPerPartition
+	keepsFormerCoordinator
 	stopsAtUnconfirmedTopic
 	omitsUnconfirmedTopic
 	mayOmitUnconfirmedTopic
@@ -83,7 +84,7 @@ var clientTable = []clientRow{
 			backsOffAfterRedirect | cachesLeaderEpochs | retriesUnsupportedVersion | prefersLeaderFromFetch16 |
 			leavesFollowerAfterError | acceptsLateEmptyBatch | reportsCoordinatorErrorsPerPartition |
 			detachesPartitionsOfUnlistedNode | takesHintNotice | abortsAfterUnknownProducer | stopsAtFencedBatch |
-			takesEmptyBatchForLargeRecord,
+			takesEmptyBatchForLargeRecord | keepsFormerCoordinator,
 	}),
 	// It has leader epochs from 2.1 on. A binding's version ends with that of the library.
 	newClientRow(`(rdkafka[ -]|^confluent-kafka-go )v?(2\.[1-9]|[3-9]\.)`, ``, clientProfile{traits: validatesFetchedEpoch}),

@@ -48,6 +48,7 @@ type Node interface {
 // Config describes a Server.
 type Config struct {
 	Node          Node
+	Peers         Peers               // nil forwards no request
 	Loop          *loop.Realtime      // polls the connections; it must outlive the Server
 	Authenticator *auth.Authenticator // nil turns authentication off
 	TLS           *tls.Config         // nil serves plaintext

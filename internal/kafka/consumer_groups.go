@@ -138,7 +138,7 @@ func (c *call) handleDescribeGroups(request *kmsg.DescribeGroupsRequest) *kmsg.D
 	for _, groupID := range removeRepeats(request.Groups, func(groupID string) string { return groupID }) {
 		description := kmsg.DescribeGroupsResponseGroup{Group: groupID, ErrorCode: c.checkConsumerGroup(auth.Describe, groupID)}
 		if description.ErrorCode == 0 {
-			description = c.server.coordinator.DescribeGroup(c.ctx, groupID)
+			description = c.describeClassicGroup(groupID)
 		}
 		if c.revealsHiddenTopic(&description) {
 			description = kmsg.DescribeGroupsResponseGroup{Group: groupID, ErrorCode: kerr.TopicAuthorizationFailed.Code, ErrorMessage: new(hiddenTopicMessage)}

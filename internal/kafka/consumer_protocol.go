@@ -54,7 +54,7 @@ func (c *call) handleConsumerGroupDescribe(request *kmsg.ConsumerGroupDescribeRe
 	for _, groupID := range removeRepeats(request.Groups, func(groupID string) string { return groupID }) {
 		description := kmsg.ConsumerGroupDescribeResponseGroup{Group: groupID, ErrorCode: c.checkConsumerGroup(auth.Describe, groupID)}
 		if description.ErrorCode == 0 {
-			description = c.server.coordinator.DescribeConsumerGroup(c.ctx, groupID)
+			description = c.describeConsumerGroup(groupID)
 		}
 		if slices.ContainsFunc(description.Members, hasHiddenTopic) {
 			description = kmsg.ConsumerGroupDescribeResponseGroup{

@@ -39,6 +39,10 @@ func (c *call) fetchOffsets(group kmsg.OffsetFetchRequestGroup, requiresStable b
 	}
 	checkTopic := resolver.wrapTopicCheck(c.getTopicCheck(auth.Describe, group.Group))
 	results, code := c.server.coordinator.FetchOffsets(c.ctx, group, c.getGroupClient(), requiresStable, checkTopic)
+	// A consumer looks the coordinator up by itself. By default it requires stable offsets, and an admin client does not.
+	if c.shouldForward(code) && (!requiresStable || group.Topics == nil) && c.version < minTopicIDOffsetVersion {
+		results, code = c.forwardOffsetFetch(group, requiresStable, checkTopic)
+	}
 	if c.version >= minTopicIDOffsetVersion && group.Topics == nil { // an open transaction may have offsets of a deleted topic
 		results = slices.DeleteFunc(results, func(topic kmsg.OffsetFetchResponseGroupTopic) bool { return topic.TopicID == [topicIDBytes]byte{} })
 	}
@@ -103,9 +107,12 @@ func refuseOffsets(requested []kmsg.OffsetFetchRequestGroupTopic, code int16) []
 	for index, topic := range requested {
 		results[index].Topic, results[index].TopicID = topic.Topic, topic.TopicID
 		for _, partition := range topic.Partitions {
-			results[index].Partitions = append(results[index].Partitions,
-				kmsg.OffsetFetchResponseGroupTopicPartition{Partition: partition, Offset: -1, LeaderEpoch: -1, Metadata: new(""), ErrorCode: code})
+			results[index].Partitions = append(results[index].Partitions, refuseOffset(partition, code))
 		}
 	}
 	return results
+}
+
+func refuseOffset(partition int32, code int16) kmsg.OffsetFetchResponseGroupTopicPartition {
+	return kmsg.OffsetFetchResponseGroupTopicPartition{Partition: partition, Offset: -1, LeaderEpoch: -1, Metadata: new(""), ErrorCode: code}
 }

@@ -5,8 +5,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"pacelog/internal/expectedtest"
 )
 
 // fetchFromFormerCoordinator returns the consumer group's error code. Nil topics request all offsets.
@@ -22,10 +20,4 @@ func fetchFromFormerCoordinator(t *testing.T, softwareName string, topics []kmsg
 func TestLibrdkafkaAdminClientSurvivesListingAllOffsetsAtAFormerCoordinator(t *testing.T) {
 	requireCode(t, kerr.CoordinatorLoadInProgress, fetchFromFormerCoordinator(t, "librdkafka", nil))
 	requireCode(t, kerr.NotCoordinator, fetchFromFormerCoordinator(t, "apache-kafka-java", nil))
-}
-
-// The client crashes on NOT_COORDINATOR, and asks no other node while this one is reachable.
-func TestLibrdkafkaAdminClientGetsNamedOffsetsFromAFormerCoordinator(t *testing.T) {
-	code := fetchFromFormerCoordinator(t, "librdkafka", []kmsg.OffsetFetchRequestGroupTopic{{Topic: testTopic, Partitions: []int32{0}}})
-	expectedtest.RequireFailure(t, kerr.ErrorForCode(code), "NOT_COORDINATOR")
 }

@@ -84,6 +84,7 @@ func NewServer(config Config) *Server {
 		ctx: s.ctx, getInputDelay: config.Loop.GetInputDelay, goroutines: &s.background, dropConnection: s.dropAbandonedConnection,
 		startConnection: func(conn *net.TCPConn) { s.reportAcceptError(s.startConnection(conn)) },
 	}
+	s.registerForwardedReads()
 	s.background.Go(s.superviseConnections)
 	s.background.Go(func() { s.notifier.watchNodes(s.ctx) })
 	s.background.Go(func() { s.coordinator.Run(s.ctx) })

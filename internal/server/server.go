@@ -211,7 +211,7 @@ func (s *server) startFrontEnds(n *node.Node, eventLoop *loop.Realtime, listener
 	go budgets.Appends.WatchShortage(ctx, func(err error) {
 		n.RecordFrontEndFailure(fmt.Errorf("the part of --memory-limit for incoming appends is in use: %w", err))
 	})
-	kafkaConfig := kafka.Config{Node: clientView, Loop: eventLoop, Logger: logger, Registerer: registry, Memory: budgets}
+	kafkaConfig := kafka.Config{Node: clientView, Peers: clientView, Loop: eventLoop, Logger: logger, Registerer: registry, Memory: budgets}
 	kafkaConfig.TrustedProxies, kafkaConfig.NotifiedLibraries = s.config.TrustedProxies, s.config.NotifiedLibraries
 	kafkaConfig.ExternalPort = getPort(s.config.ExternalKafkaAddress)
 	httpConfig := httpapi.Config{

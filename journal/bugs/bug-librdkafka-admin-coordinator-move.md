@@ -13,11 +13,15 @@ coordinator.
 **Fix:** Only the admin client requests all offsets of a consumer group, so librdkafka gets `COORDINATOR_LOAD_IN_PROGRESS` for that
 request instead. The call returns an error, and a new `AdminClient` succeeds.
 
-**Open:** A call with named partitions still crashes: its request equals that of a consumer, which needs `NOT_COORDINATOR`
-([librdkafka's OffsetFetch](bug-librdkafka-offset-fetch.md)). The client also keeps asking the old node; by its source, closing the
-connection would only make it reconnect. The server could avoid both only by forwarding these requests to the coordinator.
+**Second fix:** A call with named partitions still crashed, and the client kept asking the old node. By its source, closing the connection would only make it reconnect.
+That node now forwards OffsetFetch, DescribeGroups and ConsumerGroupDescribe of librdkafka to the coordinator, and checks the rights itself. On three nodes, the client ended with SIGSEGV
+before, and now lists and describes across a move.
 
-**Cost:** The error code of that request does not name the cause.
+**Open:** Calls that change a consumer group still get `NOT_COORDINATOR`, because the coordinator would need the caller's login and connection to order them.
+A listing of named partitions still crashes if no coordinator answers within 3 s, or with `require_stable`: that request equals a default consumer's, which needs the error
+([librdkafka's OffsetFetch](bug-librdkafka-offset-fetch.md)). The client names the old node as the coordinator.
 
-**Tests:** `TestLibrdkafkaAdminClientSurvivesListingAllOffsetsAtAFormerCoordinator`, and the expected failure
-`TestLibrdkafkaAdminClientGetsNamedOffsetsFromAFormerCoordinator`.
+**Cost:** A new peer call. A `read_uncommitted` consumer looks for its coordinator up to 3 s later if that runs release 0.5.0 or does not answer.
+
+**Tests:** `TestLibrdkafkaAdminClientSurvivesListingAllOffsetsAtAFormerCoordinator`, `TestLibrdkafkaAdminClientGetsNamedOffsetsFromAFormerCoordinator`, `TestForwardedReadsShowOnlyTheUsersTopics`,
+and the expected failure `TestLibrdkafkaAdminClientDeletesAGroupThroughAFormerCoordinator`.
