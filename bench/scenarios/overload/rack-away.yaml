@@ -1,6 +1,6 @@
 description: >
-  One rack of three is away, so that commits need both other replicas. A remaining server loses half of its processor time, then its
-  link and its disk slow down. The rack returns with two thirds of its processor time. Every limit leaves capacity for the load,
+  One rack of three is away, so that commits need both other replicas. A remaining server is held to one core, then its
+  link and its disk slow down. The rack returns with 1.3 cores per node. Every limit leaves capacity for the load,
   so no append may fail. Run it with --node-cores 4.
 nodes: 6
 racks: 3
