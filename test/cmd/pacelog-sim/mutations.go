@@ -101,7 +101,7 @@ var mutations = []mutation{
 	{"keep-released-wal-positions", []edit{{"storage/wal", "l.livePositions = header, end, positions", "l.livePositions = header, end, append(l.livePositions, l.end)"}}},
 	{"leak-base-bytes", []edit{{"node/group", "g.setBaseBytes(0)", ""}}},
 	{"leak-sync-slot", []edit{{"node/flush", "q.syncCount--", ""}}},
-	{"leak-compaction-slot", []edit{{"node/compactor", "c.compactionCount--", ""}}},
+	{"leak-compaction-slot", []edit{{"node/compactor", "c.compactionCount--\n\tstate.isRewriting = false", "state.isRewriting = false"}}},
 	{"checkpoint-without-open-transactions", []edit{{"replica", "for _, open := range s.open.list {\n\t\topen.Encode(w)", "for _, open := range s.open.list[:0] {\n\t\topen.Encode(w)"}}},
 	{"checkpoint-without-aborted-transactions", []edit{{"replica", "s.Aborted = aborted.DecodeIndex(r)", "_ = aborted.DecodeIndex(r)"}}},
 	{"skip-pages-of-aborted-transactions", []edit{{"aborted", "s.pages = append(s.pages, entry)", ""}}},
