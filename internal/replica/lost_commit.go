@@ -37,9 +37,11 @@ func (r *Replica) MayHaveLaterRecords(open *OpenTransaction) bool {
 }
 
 // MayHaveOngoingRecords reports whether an abort of open could hide records of a transaction that its coordinator may still
-// commit: a later one, or the very one whose entryBegin a recovery has lost.
+// commit: a later one, or the very one whose entryBegin a recovery has lost. A restore also removes the IDs, but loses no entry.
 func (r *Replica) MayHaveOngoingRecords(open *OpenTransaction) bool {
-	return r.MayHaveLaterRecords(open) || open.ID == "" && open.firstOffset < r.state.GetLossEnd()
+	followsLoss := open.firstOffset < r.state.getUnlistedLossEnd() ||
+		slices.ContainsFunc(r.state.lostRanges, func(lost segment.Range) bool { return open.firstOffset <= lost.End })
+	return r.MayHaveLaterRecords(open) || open.ID == "" && followsLoss
 }
 
 // ProposeSplit commits the records that certainly belong to the producer's open transaction, whose commit marker is lost. Its other

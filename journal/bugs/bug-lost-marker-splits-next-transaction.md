@@ -22,6 +22,7 @@ The split after a lost commit marker distrusted all lost ranges, because the sta
 | Ignore the ranges before the first record, as the finder proposed | One of them may hold the whole committed transaction, so that the first record belongs to the next |
 
 **A wrong guess.** The first test damaged only the opening entry. It shares a WAL write with the first batch, so that batch is lost too.
+The first fence also took a restore for a loss, and aborted a live transaction at its first append to a restored topic (`TestTransactionAcrossARestoreOfItsTopicDoesNotCommit`).
 
 **Cost.** State section 11, a second field of entry kind 17 and one peer call, all from cluster version 6. After a recovery, a transaction may be aborted that had no record there yet. One without an ID stays open until all 16 coordinators answer.
 
