@@ -18,6 +18,10 @@ const fullDiskFileCount = 4
 // otherwise advance the log by the whole target, and make the next round due; see journal/many-busy-groups.md.
 const rebaseTargetFactor = 3
 
+// rebaseFadeTime is the time constant with which that target falls. Each sync lowers the cost, so a target that followed it
+// would make further syncs due until every replica had synced, and the appends would get little of the disk meanwhile.
+const rebaseFadeTime = 2 * time.Minute
+
 // targetFadeTime is how long the target falls after a deferral.
 const targetFadeTime = 10 * time.Second
 
@@ -40,7 +44,7 @@ func (w *Writer) GetTargetBytes() int64 {
 	if w.isDiskFull {
 		return min(target, fullDiskFileCount*w.getFullDiskFileBytes()) + 2*w.baseBytes
 	}
-	return max(target, rebaseTargetFactor*w.rebaseBytes) + 4*(w.baseBytes+w.stalledBytes)
+	return max(target, rebaseTargetFactor*w.fadingRebaseBytes) + 4*(w.baseBytes+w.stalledBytes)
 }
 
 // getFullDiskFileBytes is the size of a file, scaled down for a log that was created on a full disk with fewer files. One
@@ -125,7 +129,11 @@ func (w *Writer) UpdateLimits(oldestPin Pin, unsyncedBytes int64, isDiskFull boo
 }
 
 // SetRebaseBytes takes what the copies and syncs cost that a new base for each replica needs.
-func (w *Writer) SetRebaseBytes(byteCount int64) { w.rebaseBytes = byteCount }
+func (w *Writer) SetRebaseBytes(byteCount int64) {
+	remainingShare := max(0, 1-(w.Now()-w.rebaseTime).Seconds()/rebaseFadeTime.Seconds())
+	w.fadingRebaseBytes = max(byteCount, int64(float64(w.fadingRebaseBytes)*remainingShare))
+	w.rebaseBytes, w.rebaseTime = byteCount, w.Now()
+}
 
 // MoveNodePin precedes a RecordNodeState.
 func (w *Writer) MoveNodePin() { w.nodePin = w.GetOpenPin() }

@@ -42,18 +42,20 @@ type Writer struct {
 	groupWriteStart    time.Duration // of the last write with a replica's record
 	writeError         error         // of the last attempt
 
-	syncedSequence uint64
-	position       int64 // bytes of payloads before compressPayload, including those replayed
-	freeBytes      int64 // left in the files that the log has
-	nodePin        Pin
-	oldestPin      Pin
-	baseBytes      int64 // total size of the replicas' latest bases
-	stalledBytes   int64
-	rebaseBytes    int64 // as of the last tick
-	byteRate       load.RateMeter
-	recentRate     load.RateMeter // follows a new load within a tick, whereas byteRate needs up to two seconds
-	busyTime       time.Duration  // of all writes, without their waits for the loop
-	busyRate       load.RateMeter
+	syncedSequence    uint64
+	position          int64 // bytes of payloads before compressPayload, including those replayed
+	freeBytes         int64 // left in the files that the log has
+	nodePin           Pin
+	oldestPin         Pin
+	baseBytes         int64 // total size of the replicas' latest bases
+	stalledBytes      int64
+	rebaseBytes       int64 // as of the last tick
+	fadingRebaseBytes int64 // its recent peak, as of rebaseTime
+	rebaseTime        time.Duration
+	byteRate          load.RateMeter
+	recentRate        load.RateMeter // follows a new load within a tick, whereas byteRate needs up to two seconds
+	busyTime          time.Duration  // of all writes, without their waits for the loop
+	busyRate          load.RateMeter
 	// deferredLiveBytes is the log's size at deferralTime, the last tick of a deferred flush.
 	deferredLiveBytes int64
 	deferralTime      time.Duration
