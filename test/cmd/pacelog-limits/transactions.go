@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/kafka/kafkatest"
 	"pacelog/internal/retry"
 )
 
@@ -67,14 +68,47 @@ func (s *step) commitTransaction(ctx context.Context, index int, partitions ...i
 	return getKafkaError(response.ErrorCode, nil)
 }
 
+// initTransactionalIDs opens connections of its own, because a node answers one such request per connection at a time.
+func (s *step) initTransactionalIDs(ctx context.Context, first, count int) error {
+	lookup := &kmsg.FindCoordinatorRequest{CoordinatorType: 1}
+	for index := range count {
+		lookup.CoordinatorKeys = append(lookup.CoordinatorKeys, *getTransactionalID(first + index))
+	}
+	found, err := lookup.RequestWith(ctx, s.kafka)
+	if err != nil {
+		return err
+	}
+	clients := map[int32]*kafkatest.Client{}
+	for _, coordinator := range found.Coordinators {
+		if coordinator.ErrorCode != 0 {
+			return getKafkaError(coordinator.ErrorCode, coordinator.ErrorMessage)
+		}
+		if clients[coordinator.NodeID] == nil {
+			connection, closeConnection, err := dialNode(ctx, s.cluster.Nodes[coordinator.NodeID-1].KafkaAddress)
+			if err != nil {
+				return err
+			}
+			defer closeConnection()
+			clients[coordinator.NodeID] = kafkatest.NewClient(connection)
+		}
+		response, err := exchangeRequest[*kmsg.InitProducerIDResponse](clients[coordinator.NodeID], &kmsg.InitProducerIDRequest{
+			Version: 4, TransactionalID: &coordinator.Key, TransactionTimeoutMillis: 60_000, ProducerID: -1, ProducerEpoch: -1,
+		})
+		if err != nil {
+			return err
+		}
+		if response.ErrorCode != 0 {
+			return getKafkaError(response.ErrorCode, nil)
+		}
+	}
+	return nil
+}
+
 // prepareTransactionalIDs initializes the IDs, and then commits 200 transactions a second with them.
 func prepareTransactionalIDs(ctx context.Context, s *step) (workload, error) {
 	return workload{
 		build: func(ctx context.Context) {
-			s.buildInParallel(ctx, 64, 1, func(index, _ int) error {
-				_, err := s.kafka.initProducer(ctx, getTransactionalID(index))
-				return err
-			})
+			s.buildInParallel(ctx, 128, 100, func(first, count int) error { return s.initTransactionalIDs(ctx, first, count) })
 		},
 		sustain: func(ctx context.Context) {
 			s.sustainInParallel(ctx, 20, 100*time.Millisecond, func(index int) error { return s.commitTransaction(ctx, s.getReachedIndex(index), 0) })
