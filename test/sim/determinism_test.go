@@ -22,7 +22,7 @@ import (
 var orderIndependentFunctions = strings.Fields(`
 	controller.CountCredentials controller.GetACLs controller.ListNodeGroups controller.canLeaveRack controller.addUnlistedGroups controller.listTopics controller.getNodeCount controller.getRackLimit
 	controller.GetHighestTerm controller.TranslateOwners recovery.getHighestAnnouncedTerm
-	grouploads.MeasureStoredBytes memfs.copyEntries metadata.evictOlderHalf
+	grouploads.MeasureStoredBytes memfs.copyEntries memory.getLargestIdleShare metadata.evictOlderHalf
 	leadership.assessLoad leadership.hasExcessTraffic
 	leaders.listMetadataPlacements recovery.areAllGroupsHeld recovery.readQuarantinedGeneration routing.GetLiveNodes
 	raft.getMaxRisk replica.hasProducerCount routing.DropDeletedRoutes
