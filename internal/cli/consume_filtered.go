@@ -65,6 +65,8 @@ type filteredConsumer struct {
 	filter      url.Values
 	keyBounds   sync.Map // by group; see getKeyBound
 	unmappedErr error    // of searchUnmappedGroups
+
+	prefetchedPages map[pagePosition]*api.RecordPage
 }
 
 func consumeFiltered(command *cobra.Command, connection *connectionFlags, topic string, options consumeOptions, filter url.Values) error {
@@ -109,7 +111,7 @@ func (c *filteredConsumer) readGroups(ctx context.Context) error {
 		return err
 	}
 	// The key's own groups are printed even if an unrelated one is unavailable.
-	if c.unmappedErr = c.searchUnmappedGroups(ctx); errors.Is(c.unmappedErr, errCountReached) || ctx.Err() != nil {
+	if c.unmappedErr = c.searchUnmappedGroups(ctx, groups); errors.Is(c.unmappedErr, errCountReached) || ctx.Err() != nil {
 		err, c.unmappedErr = c.unmappedErr, nil
 		return cmp.Or(err, ctx.Err())
 	} else if c.unmappedErr != nil && c.options.isFollowing {
@@ -130,7 +132,7 @@ func (c *filteredConsumer) readGroups(ctx context.Context) error {
 
 // searchUnmappedGroups reads the groups that the key does not map to, once. A copy of a grown topic keeps each record's
 // group, but not the earlier group counts that explain it. Those records are the older ones, so they are printed first.
-func (c *filteredConsumer) searchUnmappedGroups(ctx context.Context) error {
+func (c *filteredConsumer) searchUnmappedGroups(ctx context.Context, mappedGroups []int32) error {
 	if !c.selectsGroupsByKey() || c.options.isMappedOnly || c.options.from == "end" {
 		return nil
 	}
@@ -139,6 +141,7 @@ func (c *filteredConsumer) searchUnmappedGroups(ctx context.Context) error {
 		return err
 	}
 	fmt.Fprintf(c.warnings, "Searching the other %s first; --mapped-groups omits that.\n", formatCount(len(groups), "group"))
+	c.prefetchPages(ctx, mappedGroups)
 	minOffset, _ := strconv.ParseInt(c.options.from, 10, 64) // 0 for "start"; it need not lie within these groups
 	return c.visitGroups(ctx, groups, func(ctx context.Context, group int32) error {
 		if err := c.findRangeFrom(ctx, group, "start"); err != nil {
@@ -295,6 +298,10 @@ func (c *filteredConsumer) advancePastPage(ctx context.Context, group int32, pag
 // readNextPage continues, with a warning, after records that were deleted before they could be read.
 func (c *filteredConsumer) readNextPage(ctx context.Context, group int32) (*api.RecordPage, error) {
 	remaining := c.ranges[group]
+	if position := (pagePosition{group, remaining.next}); c.prefetchedPages[position] != nil {
+		defer delete(c.prefetchedPages, position)
+		return c.prefetchedPages[position], nil
+	}
 	page, err := c.readPage(ctx, group, url.Values{"offset": {strconv.FormatInt(remaining.next, 10)}})
 	if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal && refusal.Code == api.CodeOffsetOutOfRange {
 		first, err := c.readPage(ctx, group, url.Values{"offset": {"start"}})
