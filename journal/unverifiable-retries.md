@@ -38,6 +38,7 @@ until the client gave up. librdkafka, franz-go, sarama, kafka-python and aiokafk
 | **Where the search finds nothing to compare, trust the count of consecutive sequences** | Chosen, for clients that never reuse a sequence, and only if no loss can lie between the log start and the batch. sarama left that list, because it does not need the exception |
 
 The state bounds the batch's offset only from above. So a compacted topic with records from before cluster version 5, or with a given-up gap, keeps the final error.
+A lower bound needs either the producer's first offset, which is a new field of every producer, or the time of the group's step to version 5 to compare with the day in the ID. Neither is stored, and neither was built.
 Tests: `TestRemovedOldRetryIsAcknowledgedIfItsSequencesAreUnique`, `TestOldRetryIsVerifiedOnlyIfNoRecoveryCanHaveLostIt`.
 
 ## Producers that are rebuilt from a compacted log

@@ -1,11 +1,14 @@
 package kafka
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"pacelog/internal/expectedtest"
 )
 
 // commitWithoutMember adds an offset of testTopic to a transaction as KafkaJS and aiokafka do.
@@ -63,4 +66,20 @@ func TestTransactionWithoutAMemberCommitsToARecreatedTopic(t *testing.T) {
 			requireCode(t, nil, h.commitWithoutMember())
 		})
 	}
+}
+
+// The commit has the same bytes as one of the member's new position.
+func TestTransactionWithoutAMemberCommitsNoOldPositionAfterTheRejoin(t *testing.T) {
+	h := startHarness(t)
+	c := h.newConsumer()
+	c.joinWithTestTopic()
+	h.execute(testTopicDeletion)
+	h.createTopic(testTopic, 1, nil)
+	requireCode(t, kerr.UnknownMemberID, c.sendHeartbeat())
+	c.joinWithTestTopic()
+	var err error
+	if h.commitWithoutMember() == 0 {
+		err = errors.New("the position in the deleted topic is accepted")
+	}
+	expectedtest.RequireFailure(t, err, "is accepted")
 }

@@ -15,3 +15,5 @@ that change showed a loss: a consumer stopped before its first commit, retention
 leader was paused. It skipped all 104 retained records. A fetch does not show that anything was consumed, so the change was undone.
 
 **Tests.** `TestFetchedRestoredOffsetIsNotServedBelowAnUnknownLogStart`. `TestRestoredOffsetOfAnOfflinePartitionIsServed` is an expected failure.
+
+**Also rejected.** Serving the stored offset, and letting the partition's leader raise it later: a Fetch names no consumer group, so every consumer of a restored topic would pass deleted records without an error.

@@ -15,4 +15,4 @@ and the membership changed within five minutes, because the sender may have been
 
 **Left.** Once a member has the new topic, an old position looks like its own. That member has its own position by then, so records are skipped only if the partition changes hands before its next commit.
 
-**Tests.** `TestTransactionWithoutAMemberCommitsNoPositionOfADeletedTopic`, `TestTransactionWithoutAMemberCommitsToARecreatedTopic`.
+**Tests.** `TestTransactionWithoutAMemberCommitsNoPositionOfADeletedTopic`, `TestTransactionWithoutAMemberCommitsToARecreatedTopic`, and the expected failure `TestTransactionWithoutAMemberCommitsNoOldPositionAfterTheRejoin`.
