@@ -50,6 +50,7 @@ type fakeNode struct {
 	lostSettings                *node.ExportedSettings
 	isForked                    bool
 	compactedThrough            int64
+	unstableOffsetCount         int64
 	minDeletionAgeMillis        *int64
 	blockRawBytes               int // unless 0, blocks hold a record of about this size
 	options                     CreateOptions
@@ -127,7 +128,7 @@ func (f *fakeNode) takeSnapshot(id string) any {
 			return err
 		}
 	}
-	return &node.Snapshot{Transactions: f.transactions, Cluster: 1, Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked, CompactedThrough: f.compactedThrough, LostRanges: f.lostRanges, LostSettings: f.lostSettings, MinDeletionAgeMillis: f.minDeletionAgeMillis}
+	return &node.Snapshot{Transactions: f.transactions, Cluster: 1, Offsets: f.offsets, State: fmt.Append(nil, f.offsets), ContinuesEarlier: !f.isForked, CompactedThrough: f.compactedThrough, LostRanges: f.lostRanges, LostSettings: f.lostSettings, MinDeletionAgeMillis: f.minDeletionAgeMillis, UnstableOffsetCount: f.unstableOffsetCount}
 }
 
 func (f *fakeNode) takeSnapshotBatch(request *http.Request) any {

@@ -193,7 +193,7 @@ func (g *groupCopier) copySnapshot(ctx context.Context, taken leaderSnapshot) (e
 		}
 	}
 	// A restore aborts the snapshot's open transactions, so their records may have replaced none.
-	if slices.ContainsFunc(g.copy.Chunks, func(c chunk) bool { return c.CompactionPoint > g.copy.Offsets.End-snapshot.UnstableOffsetCount }) {
+	if slices.ContainsFunc(g.copy.Chunks, func(c chunk) bool { return c.getMaxPassPoint() > g.copy.Offsets.End-snapshot.UnstableOffsetCount }) {
 		return errOvertaken
 	}
 	g.copiedBytes.Add(int64(len(snapshot.State)))
@@ -330,10 +330,7 @@ func (g *groupCopier) copyChunk(ctx context.Context, leader *api.Client, snapsho
 		}
 		next.CleanPoint = min(next.CleanPoint, max(result.CleanPoint, next.End))
 		for _, block := range result.Blocks {
-			next.End, next.CompactionPoint = block.End, max(next.CompactionPoint, block.CompactionPoint)
-			if next.RawBytes != nil {
-				next.RawBytes = new(*next.RawBytes + int64(block.RawBytes))
-			}
+			next.addBlock(block, block.End <= g.copy.Offsets.End && isLostRange(block, result))
 		}
 		buffer = segment.AppendEncoded(buffer[:0], result.Blocks)
 		g.receivedBytes += int64(len(buffer))

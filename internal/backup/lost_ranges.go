@@ -36,9 +36,14 @@ func (g *groupCopier) holdsLostRange(lost segment.Range, logStart int64) bool {
 	return lost.End > logStart && len(g.listProtectedChunks(segment.Range{Start: max(lost.Start, logStart), End: lost.End})) > 0
 }
 
-// replacesLostRecords recognizes a loss that the cluster does not report, by the segment.EncodeEmptyBlock that a recovery
-// leaves. Compaction cannot empty a block without a later record, or a purge.
+// isLostRange recognizes the segment.EncodeEmptyBlock that a recovery leaves. Compaction cannot empty a block without a
+// later record, or a purge.
+func isLostRange(block segment.Block, result *node.SnapshotBlocks) bool {
+	return block.RawBytes == 0 && block.CompactionPoint == block.End && block.End > max(result.CleanPoint, result.PurgePoint)
+}
+
+// replacesLostRecords recognizes a loss that the cluster does not report.
 func (g *groupCopier) replacesLostRecords(block segment.Block, result *node.SnapshotBlocks) bool {
-	isLost := block.RawBytes == 0 && block.CompactionPoint == block.End && block.End > max(result.CleanPoint, result.PurgePoint)
-	return isLost && slices.ContainsFunc(g.listProtectedChunks(block.Range), func(c chunk) bool { return c.CompactionPoint < min(block.End, c.End) })
+	return isLostRange(block, result) &&
+		slices.ContainsFunc(g.listProtectedChunks(block.Range), func(c chunk) bool { return c.CompactionPoint < min(block.End, c.End) })
 }

@@ -58,3 +58,16 @@ func TestResumedCreateKeepsNoChunkWithRecordsLostMeanwhile(t *testing.T) {
 	f.lostRanges = []segment.Range{{Start: 10, End: 20}}
 	f.requireBackup("2@0", "2@10", "2@20")
 }
+
+func TestLostRangeBehindAnOpenTransactionIsNoCompaction(t *testing.T) {
+	f := startFakeNode(t)
+	f.unstableOffsetCount, f.lostRanges = 25, []segment.Range{{End: 30}}
+	f.requireBackup("2@0", "2@10", "2@20")
+	f.requireBackup()
+}
+
+func TestCompactionBeyondAnOpenTransactionFailsTheCopy(t *testing.T) {
+	f := startFakeNode(t)
+	f.unstableOffsetCount, f.compactedThrough = 25, 30
+	require.ErrorIs(t, f.createBackup(), errOvertaken)
+}

@@ -72,8 +72,32 @@ type chunk struct {
 	// No record of the chunk is replaced by one below CleanPoint. Records below CompactionPoint may have replaced some.
 	CleanPoint      int64 `json:"clean_point"`
 	CompactionPoint int64 `json:"compaction_point"`
+	// MaxPassPoint is CompactionPoint without the ranges that a recovery has given up. It is nil if the two are equal.
+	MaxPassPoint *int64 `json:"max_pass_point,omitempty"`
 	// RawBytes is the uncompressed size. It is nil if version 0.3.0 has written any part of the chunk.
 	RawBytes *int64 `json:"raw_bytes,omitempty"`
+}
+
+func (c *chunk) getMaxPassPoint() int64 {
+	if c.MaxPassPoint == nil {
+		return c.CompactionPoint
+	}
+	return *c.MaxPassPoint
+}
+
+// addBlock extends the chunk by block, which isLost marks as the placeholder of a range that a recovery has given up.
+func (c *chunk) addBlock(block segment.Block, isLost bool) {
+	passPoint := c.getMaxPassPoint()
+	if !isLost {
+		passPoint = max(passPoint, block.CompactionPoint)
+	}
+	c.End, c.CompactionPoint, c.MaxPassPoint = block.End, max(c.CompactionPoint, block.CompactionPoint), nil
+	if passPoint != c.CompactionPoint {
+		c.MaxPassPoint = &passPoint
+	}
+	if c.RawBytes != nil {
+		c.RawBytes = new(*c.RawBytes + int64(block.RawBytes))
+	}
 }
 
 func (g *groupCopy) listFiles() []file {
