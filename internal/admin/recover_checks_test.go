@@ -73,6 +73,19 @@ func TestGroupWithoutACopyRestartsEmpty(t *testing.T) {
 	require.Contains(t, strings.Join(plan.Refusals, ""), "unreachable nodes (1)")
 }
 
+func TestSoleReplicaRestartsEmptyOnANewDiskOnlyIfNoOtherNodeAnswers(t *testing.T) {
+	group := *threeVoterGroup
+	group.Voters = []ids.Node{3}
+	rebuilt := &node.GroupCopies{PlacedNodes: group.Voters, HasNewDisk: true}
+	copies := map[ids.Node]*node.GroupCopies{1: rebuilt, 2: {PlacedNodes: group.Voters}, 3: rebuilt}
+	for _, expected := range []ids.Node{2, 3} {
+		plan, _, err := planRecovery(&group, copies, noChoices)
+		require.NoError(t, err)
+		require.Equal(t, expected, plan.Source.Node)
+		delete(copies, 2)
+	}
+}
+
 func TestStaleCopyNeedsADecision(t *testing.T) {
 	for name, isInWAL := range map[string]bool{"segments": false, "WAL": true} {
 		t.Run(name, func(t *testing.T) {

@@ -317,6 +317,10 @@ func planEmptyRecovery(
 	if len(targets) == 0 {
 		return nil, nil, newError(api.CodeUnavailable, "no node that knows group %s has answered", group.GetName())
 	}
+	// The source of a group with one replica keeps it, and the return of a volume would hide it on a new disk.
+	if index := slices.IndexFunc(targets, func(id ids.Node) bool { return !copies[id].HasNewDisk }); index > 0 && len(group.Voters) == 1 {
+		targets = targets[index:]
+	}
 	recovery := &api.Recovery{
 		Group: group.GetName(), Source: api.RecoveryCandidate{Node: targets[0]}, Candidates: []api.RecoveryCandidate{},
 		UnreachableNodes: listSilentMembers(group, copies),

@@ -17,6 +17,11 @@ var peerDistance = 8
 // Peers cannot always tell the two apart, and mounting the volume hides what the node has stored since.
 const newDiskDuration = 24 * time.Hour
 
+// HasNewDisk reports whether the node was rebuilt within newDiskDuration before timeMillis.
+func (n *Node) HasNewDisk(timeMillis int64) bool {
+	return n.DiskReplacementMillis != 0 && timeMillis-n.DiskReplacementMillis < newDiskDuration.Milliseconds()
+}
+
 // goldenRatio is 2^64 divided by the golden ratio. Its multiples spread evenly over the uint64 range.
 const goldenRatio = 0x9e3779b97f4a7c15
 
@@ -100,7 +105,7 @@ func newEmptyLayout(catalog *Catalog, view View) *layout {
 		if incarnation, isKnown := view.Incarnations[node.ID]; isKnown && incarnation != node.Incarnation {
 			s.isAlive = false // an initial voter with the registered incarnation would never exist
 		}
-		s.hasNewDisk = node.DiskReplacementMillis != 0 && view.TimeMillis-node.DiskReplacementMillis < newDiskDuration.Milliseconds()
+		s.hasNewDisk = node.HasNewDisk(view.TimeMillis)
 		s.isFull = slices.Contains(view.FullNodes, node.ID)
 		s.isFailed = slices.Contains(view.FailedNodes, node.ID)
 		l.ring, l.servers[node.ID] = append(l.ring, s), s

@@ -1,7 +1,9 @@
 package controller
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,4 +48,76 @@ func TestRebuiltNodeGetsNoSoleReplicaForADay(t *testing.T) {
 
 	view.TimeMillis += newDiskDuration.Milliseconds()
 	require.NotEmpty(t, GetNextMoves(m.catalog, view))
+}
+
+// rebuildNode registers a new incarnation of a node, at the time of the model's view.
+func (m *model) rebuildNode(id ids.Node) {
+	rebuilt := *m.catalog.Nodes[id]
+	rebuilt.Incarnation++
+	rebuilt.DiskReplacementMillis = m.getView().TimeMillis + 1
+	m.apply([]batch.Record{newNodeRecord(rebuilt)})
+}
+
+func newSoleReplicaModel(t *testing.T) (m *model, group ids.Group, holder ids.Node, others []ids.Node) {
+	m = newModel(t, 1, 1, 1, 1)
+	m.createTopic("logs", 1, 1)
+	m.finishMoves()
+	group = m.catalog.Topics["logs"].Groups[0]
+	holder = m.catalog.Groups[group].Voters[0]
+	return m, group, holder, slices.DeleteFunc(slices.Clone(m.catalog.GetNodeIDs()), func(id ids.Node) bool { return id == holder })
+}
+
+func TestRecoveredSoleReplicaIsPlacedOnItsSource(t *testing.T) {
+	for _, isAssigned := range []bool{false, true} {
+		m, group, holder, others := newSoleReplicaModel(t)
+		if isAssigned {
+			records, err := planReassign(m.catalog, m.getView(), &Reassign{Name: "logs", Replicas: map[int32][]ids.Node{0: {holder}}})
+			require.Nil(t, err)
+			m.apply(records)
+		}
+		records, err := planRecordRecovery(m.catalog, &RecordRecovery{Group: group, Recovery: Recovery{Source: others[0], FirstTerm: 100}})
+		require.Nil(t, err)
+		m.apply(records)
+		require.Equal(t, others[:1], m.catalog.Groups[group].Voters)
+
+		m.finishMoves()
+		m.rebuildNode(holder)
+		require.NotContains(t, GetNextMoves(m.catalog, m.getView()), group)
+	}
+}
+
+func TestPendingMoveOfASoleReplicaEndsIfItsReceiverIsDownOrRebuilt(t *testing.T) {
+	for _, isRebuilt := range []bool{false, true} {
+		m, group, holder, others := newSoleReplicaModel(t)
+		m.apply([]batch.Record{newVotersRecord(group, others[:1])})
+		view := m.getView()
+		if isRebuilt {
+			m.rebuildNode(others[0])
+		} else {
+			view.GetDowntime = func(id ids.Node) time.Duration { return time.Duration(toInt(id == others[0])) * time.Second }
+		}
+		m.apply(Reconcile(m.catalog, view))
+		require.Equal(t, []ids.Node{holder}, m.catalog.Groups[group].Voters)
+	}
+}
+
+func TestDecommissionMovesASoleReplicaToANewDiskOnlyIfNoOtherNodeCanTakeIt(t *testing.T) {
+	for intactIndex := range 4 {
+		m, group, holder, others := newSoleReplicaModel(t)
+		for index, id := range others {
+			if index != intactIndex {
+				m.rebuildNode(id)
+			}
+		}
+		records, err := planSetNodeState(m.catalog, m.getView(), &SetNodeState{Nodes: []ids.Node{holder}, State: NodeDecommissioning})
+		require.Nil(t, err)
+		m.apply(records)
+		m.reconcileOnce()
+		receiver := m.catalog.Groups[group].Voters[0]
+		require.NotEqual(t, holder, receiver)
+		if intactIndex < len(others) {
+			require.Equal(t, others[intactIndex], receiver)
+		}
+		require.NotContains(t, GetNextMoves(m.catalog, m.getView()), group, "the receiver stays")
+	}
 }

@@ -155,22 +155,27 @@ func (l *layout) repairGroup(group *placedGroup) {
 }
 
 // replaceFailedReceivers redirects the moves whose receiver has failed or filled up before it became a voter. The voter
-// that it was to replace stays if it can, because it has the data.
+// that it was to replace stays if it can, because it has the data. The move of a sole replica is also redirected if its
+// receiver has a new disk, or is down: the leader would complete it as soon as that node started on an empty directory.
 func (l *layout) replaceFailedReceivers(group *placedGroup) {
 	if group.view.IsChanging || len(group.view.Voters) == 0 {
 		return
 	}
 	isVoter := func(s *server) bool { return slices.Contains(group.view.Voters, s.ID) }
 	getRepairCost := l.getRepairCost(group, group.hasLostReplica())
+	isUnsafe := func(s *server) bool {
+		return len(group.servers) == 1 && group.assigned == nil && (!s.isAlive || s.hasNewDisk)
+	}
+	hasFailedReceiver := slices.ContainsFunc(group.servers, func(s *server) bool { return s.isFailed })
 	getCost := func(s *server, members []*server) (cost, bool) {
 		if isVoter(s) {
 			return cost{-1}, s.isAlive && !s.isFailed
 		}
 		repairCost, isAllowed := getRepairCost(s, members)
-		return repairCost, isAllowed && !s.isFailed && !l.isBusy(s)
+		return repairCost, isAllowed && !s.isFailed && !l.isBusy(s) && (hasFailedReceiver || !isUnsafe(s))
 	}
 	for _, receiver := range group.servers {
-		if receiver.isFailed && !isVoter(receiver) {
+		if (receiver.isFailed || isUnsafe(receiver)) && !isVoter(receiver) {
 			others := slices.DeleteFunc(slices.Clone(group.servers), func(s *server) bool { return s == receiver })
 			if servers := l.fillVoters(others, len(group.servers), getCost); len(servers) == len(group.servers) {
 				group.setServers(servers)
@@ -196,7 +201,8 @@ func (l *layout) planRepair(group *placedGroup) []*server {
 	getKeepCost := func(s *server) []int {
 		return []int{
 			toInt(!s.isAlive), toInt(!slices.Contains(group.view.Voters, s.ID)), toInt(s.isFailed),
-			toInt(!slices.Contains(group.view.InStep, s.ID)), toInt(s.ID != group.view.Leader), s.getWeightedCount(s.getReplicaCount()),
+			toInt(s.hasNewDisk && voterCount == 1), toInt(!slices.Contains(group.view.InStep, s.ID)),
+			toInt(s.ID != group.view.Leader), s.getWeightedCount(s.getReplicaCount()),
 		}
 	}
 	preferred := slices.SortedStableFunc(slices.Values(group.servers), func(a, b *server) int {
@@ -256,7 +262,8 @@ func (l *layout) getRepairCost(group *placedGroup, isUrgent bool) costFunc {
 			return cost{toInt(s.State != NodeActive), toInt(l.isBusy(s)), int(s.ID)}, s.isAlive
 		}
 		return cost{
-			2*toInt(s.isFailed) + toInt(s.isFull), l.getExcessDistance(s, members, nil), toInt(isUrgent && l.isBusy(s)),
+			4*toInt(s.isFailed) + 2*toInt(s.isFull) + toInt(s.hasNewDisk && l.getVoterCount(group) == 1),
+			l.getExcessDistance(s, members, nil), toInt(isUrgent && l.isBusy(s)),
 			s.getWeightedLoad(), s.getWeightedCount(s.topicLoads[group.Topic]), hashPair(group.ID, s.ID),
 		}, s.isAlive && (isUrgent || !s.isFull)
 	}

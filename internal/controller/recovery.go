@@ -43,10 +43,23 @@ func planRecordRecovery(catalog *Catalog, command *RecordRecovery) ([]batch.Reco
 		return nil, newError(CodeConflict, "another recovery of group %s has started since this one was planned; repeat the dry run", group.GetName())
 	}
 	records := catalog.planClusterVersion(version.Cluster5)
+	topic, isTopicChanged := *catalog.Topics[group.Topic], false
 	if command.EndOffset < catalog.GetInheritedEnd(group.ID) { // or the producers at the reused offsets would count as inherited
-		topic := *catalog.Topics[group.Topic]
-		topic.InheritedEnds = slices.Clone(topic.InheritedEnds)
+		topic.InheritedEnds, isTopicChanged = slices.Clone(topic.InheritedEnds), true
 		topic.InheritedEnds[group.Partition] = command.EndOffset
+	}
+	// A sole replica stays on its source. The node that has lost it may return on the bare mount point of its volume.
+	if source := []ids.Node{command.Source}; len(group.Voters) == 1 {
+		if !slices.Equal(group.Voters, source) {
+			records = append(records, newVotersRecord(group.ID, source))
+		}
+		if assignment := catalog.GetAssignment(group); len(assignment) == 1 && !slices.Equal(assignment, source) {
+			topic.cloneAssignments()
+			delete(topic.Assignments, group.Partition)
+			isTopicChanged = true
+		}
+	}
+	if isTopicChanged {
 		records = append(records, newTopicRecord(&topic))
 	}
 	return append(records, newRecord(kindRecovery, formatGroupID(group.ID), encodeJSON(command.Recovery))), nil

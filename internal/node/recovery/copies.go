@@ -61,6 +61,8 @@ type GroupCopies struct {
 	PlacedNodes []ids.Node `json:"placed_nodes,omitempty"`
 	// HiddenMembers are disks of other nodes that may hold acknowledged appends, and probably still exist.
 	HiddenMembers []rollback.HiddenMember `json:"hidden_members,omitempty"`
+	// HasNewDisk means that the node was rebuilt recently, so its directory may be the bare mount point of its volume.
+	HasNewDisk bool `json:"has_new_disk,omitempty"`
 	// IsRecovering means that a recovery is running on the node. No copy is listed then.
 	IsRecovering bool `json:"is_recovering"`
 	// HasUnreadStore means that the segments of the current replica are not open yet, or failed to open.
@@ -245,6 +247,9 @@ func (s *Service) GetGroupCopies(id ids.Group, done func(*GroupCopies)) {
 		if placement := s.Metadata.GetCatalog().Groups[id]; placement != nil {
 			copies.PlacedNodes = placement.Voters
 			copies.KnownTerm = max(copies.KnownTerm, s.Metadata.GetCatalog().GetMinTerm(placement))
+		}
+		if registered := s.Metadata.GetCatalog().Nodes[s.Config.ID]; registered != nil {
+			copies.HasNewDisk = registered.Incarnation != copies.Incarnation || registered.HasNewDisk(s.GetWallTime().UnixMilli())
 		}
 		if copies.IsRecovering {
 			done(copies)
