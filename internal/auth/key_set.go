@@ -121,15 +121,15 @@ func hasSamePublicKey(a, b jose.JSONWebKey) bool {
 	return isComparable && public.Equal(b.Key)
 }
 
-// findKeys returns the keys that may have signed a token with keyID, which may be empty.
-func (s *keySet) findKeys(ctx context.Context, keyID string) ([]jose.JSONWebKey, error) {
+// findKeys returns the keys that may have signed a token with keyID, which may be empty. With needsReload, the known ones have not.
+func (s *keySet) findKeys(ctx context.Context, keyID string, needsReload bool) ([]jose.JSONWebKey, error) {
 	selectKeys := func() []jose.JSONWebKey {
 		if keys := s.keys.Load(); keys != nil {
 			return slices.DeleteFunc(slices.Clone(*keys), func(key jose.JSONWebKey) bool { return keyID != "" && key.KeyID != "" && key.KeyID != keyID })
 		}
 		return nil
 	}
-	if keys := selectKeys(); len(keys) > 0 {
+	if keys := selectKeys(); len(keys) > 0 && !needsReload {
 		return keys, nil
 	}
 	// The issuer may have just added the key. A refusal is final for clients, so it needs a load that began after the token arrived.
@@ -140,7 +140,7 @@ func (s *keySet) findKeys(ctx context.Context, keyID string) ([]jose.JSONWebKey,
 		err := s.refreshKeys(ctx)
 		isRecent := !s.lastLoad.Load().startTime.Before(arrivalTime) // a load stores its keys first
 		switch keys := selectKeys(); {
-		case len(keys) > 0 || err == nil && isRecent:
+		case len(keys) > 0 && !needsReload || err == nil && isRecent:
 			return keys, nil
 		case err != nil:
 			return nil, fmt.Errorf("%w: the issuer's keys are unavailable", ErrBusy)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -85,7 +86,20 @@ func (a *Authenticator) verifyToken(ctx context.Context, token string) (*Princip
 	if err != nil {
 		return nil, newLoginError("the token is not a JSON Web Token with an RSA, ECDSA or EdDSA signature")
 	}
-	keys, err := a.tokens.findKeys(ctx, parsed.Headers[0].KeyID)
+	principal, err := a.verifySignedToken(ctx, parsed, false)
+	if errors.Is(err, errSignerUnidentified) {
+		return a.verifySignedToken(ctx, parsed, true)
+	}
+	return principal, err
+}
+
+// errSignerUnidentified means that no known key has signed a token, and that no key ID shows whether the issuer has a new one.
+var errSignerUnidentified = errors.New("no key without an ID has signed the token")
+
+// verifySignedToken returns errSignerUnidentified only without needsReload.
+func (a *Authenticator) verifySignedToken(ctx context.Context, parsed *jwt.JSONWebToken, needsReload bool) (*Principal, error) {
+	keyID := parsed.Headers[0].KeyID
+	keys, err := a.tokens.findKeys(ctx, keyID, needsReload)
 	if err == nil {
 		err = a.passwords.waitForCore(ctx)
 	}
@@ -103,6 +117,10 @@ func (a *Authenticator) verifyToken(ctx context.Context, token string) (*Princip
 			}
 			return a.findExternalUser(name, expiry, a.tokens.newKeyCheck(key), "token")
 		}
+	}
+	hasKeyID := func(key jose.JSONWebKey) bool { return keyID != "" && key.KeyID == keyID }
+	if !needsReload && len(keys) > 0 && !slices.ContainsFunc(keys, hasKeyID) {
+		return nil, errSignerUnidentified
 	}
 	return nil, newLoginError("no key of the issuer has signed the token, or its claims are malformed")
 }

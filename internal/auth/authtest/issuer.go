@@ -52,10 +52,13 @@ func StartIssuer(t testing.TB) *Issuer {
 }
 
 // ReplaceKey withdraws the signing key, and publishes a new one.
-func (i *Issuer) ReplaceKey() {
+func (i *Issuer) ReplaceKey() { i.ReplaceKeyWithID(rand.Text()) }
+
+// ReplaceKeyWithID is ReplaceKey for a keyID, which may be empty.
+func (i *Issuer) ReplaceKeyWithID(keyID string) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(i.t, err)
-	i.key.Store(&jose.JSONWebKey{Key: key, KeyID: rand.Text(), Algorithm: string(jose.ES256), Use: "sig"})
+	i.key.Store(&jose.JSONWebKey{Key: key, KeyID: keyID, Algorithm: string(jose.ES256), Use: "sig"})
 }
 
 // EncodeKeySet returns the document at /keys.
