@@ -144,10 +144,16 @@ func (c *filteredConsumer) searchUnmappedGroups(ctx context.Context, mappedGroup
 	c.prefetchPages(ctx, mappedGroups)
 	minOffset, _ := strconv.ParseInt(c.options.from, 10, 64) // 0 for "start"; it need not lie within these groups
 	return c.visitGroups(ctx, groups, func(ctx context.Context, group int32) error {
-		if err := c.findRangeFrom(ctx, group, "start"); err != nil {
+		// One request fixes the range and reads its start, which retention could pass before a second.
+		page, err := c.readPage(ctx, group, url.Values{"offset": {"start"}})
+		if err != nil {
 			return err
 		}
-		remaining := c.ranges[group]
+		remaining := c.setRange(group, page)
+		if position := (pagePosition{group, remaining.next}); remaining.next >= minOffset && len(page.Records) > 0 {
+			c.prefetchedPages[position] = page
+			defer delete(c.prefetchedPages, position)
+		}
 		if remaining.next = max(remaining.next, min(minOffset, remaining.end)); minOffset >= remaining.end {
 			return nil
 		}
@@ -181,19 +187,21 @@ func (c *filteredConsumer) getReadEnd(page *api.RecordPage) int64 {
 
 // findRange starts a group's range at --from, or after the first records if they do not match.
 func (c *filteredConsumer) findRange(ctx context.Context, group int32) error {
-	return c.findRangeFrom(ctx, group, c.options.from)
+	page, err := c.readPage(ctx, group, url.Values{"offset": {c.options.from}, "max_bytes": {"1"}})
+	if err == nil {
+		c.setRange(group, page)
+	}
+	return err
 }
 
-func (c *filteredConsumer) findRangeFrom(ctx context.Context, group int32, from string) error {
-	page, err := c.readPage(ctx, group, url.Values{"offset": {from}, "max_bytes": {"1"}})
-	if err != nil {
-		return err
-	}
-	c.ranges[group] = &offsetRange{next: page.NextOffset, end: c.getReadEnd(page), isCompacted: page.IsCompacted}
+// setRange starts a group's range at the first record of page, or after an empty page.
+func (c *filteredConsumer) setRange(group int32, page *api.RecordPage) *offsetRange {
+	remaining := &offsetRange{next: page.NextOffset, end: c.getReadEnd(page), isCompacted: page.IsCompacted}
 	if len(page.Records) > 0 {
-		c.ranges[group].next = page.Records[0].Offset
+		remaining.next = page.Records[0].Offset
 	}
-	return nil
+	c.ranges[group] = remaining
+	return remaining
 }
 
 func (c *filteredConsumer) selectsGroupsByKey() bool {

@@ -13,7 +13,7 @@ import (
 )
 
 func TestConsumeKeyReadsItsOwnGroupBeforeRetentionPassesIt(t *testing.T) {
-	var logStart atomic.Int64 // of group 0, to which the key maps
+	var logStart atomic.Int64 // the key maps to group 0
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		var body any
 		offset, err := strconv.ParseInt(request.URL.Query().Get("offset"), 10, 64)
@@ -24,7 +24,7 @@ func TestConsumeKeyReadsItsOwnGroupBeforeRetentionPassesIt(t *testing.T) {
 		switch {
 		case !request.URL.Query().Has("offset"):
 			body = map[string]any{"partitions": []any{struct{}{}, struct{}{}}, "key_partitions": []int{0}}
-		case strings.Contains(request.URL.Path, "/1"):
+		case strings.Contains(request.URL.Path, "/1") && logStart.Load() == 0: // retention passes both groups after this read
 			body = buildPage(0, 1, "older")
 			logStart.Store(2)
 		case err != nil:
