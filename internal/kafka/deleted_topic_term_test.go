@@ -3,6 +3,7 @@ package kafka
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -41,5 +42,18 @@ func TestOffsetOfADeletedTopicWaitsForTheTermOfItsPartition(t *testing.T) {
 	unknownGroup.Store(0)
 	fetched := exchange[*kmsg.OffsetFetchResponse](c, request).Topics[0].Partitions[0]
 	require.EqualValues(t, 40, fetched.Offset)
+	require.Positive(t, fetched.LeaderEpoch)
+}
+
+// Only the epoch lets a consumer with assign() detect a successor.
+func TestRaisedOffsetOfADeletedTopicHasALeaderEpoch(t *testing.T) {
+	h := startHarness(t)
+	h.node.clockError.Store(int64(time.Hour))
+	requireCode(t, nil, h.newConsumer().commit(1))
+	h.execute(undoableTestTopicDeletion)
+	restoreConsumerGroup(h)
+	c := declareSoftware(h.connect(), "apache-kafka-java")
+	fetched := fetchGroupOffsets(c, true, firstTestPartition).Topics[0].Partitions[0]
+	require.EqualValues(t, restoredLogStart, fetched.Offset)
 	require.Positive(t, fetched.LeaderEpoch)
 }

@@ -13,3 +13,6 @@
 **Cost.** Such a consumer waits until that partition has had a leader, or the topic is purged.
 
 **Test.** `TestOffsetOfADeletedTopicWaitsForTheTermOfItsPartition`.
+
+**Related.** The same tester read that raising a restored offset to its log start removed that epoch, so a consumer could keep the offset in a successor. A deleted topic's raised offset
+now has the partition's last epoch. `TestRaisedOffsetOfADeletedTopicHasALeaderEpoch` shows it.

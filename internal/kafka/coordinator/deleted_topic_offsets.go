@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -105,8 +106,13 @@ func (d deletedTopicOffsets) resolveOffset(key topicPartition, stored committedO
 		return stored, false, kerr.CoordinatorLoadInProgress.Code
 	}
 	if stored.leaderEpoch <= 0 || uint64(stored.leaderEpoch) > term {
-		// The log has no record of a later term, so only in a successor does this epoch end below the offset.
-		stored.leaderEpoch = int32(min(term, topic.Deletion.Term))
+		stored.leaderEpoch = getLastEpoch(topic, term)
 	}
 	return stored, d.reader.validatesEpoch && stored.leaderEpoch > 0, 0
+}
+
+// getLastEpoch returns an epoch for any offset in a deleted topic's partition whose term is groupTerm, or -1. The log has no
+// record of a later term, so only in a successor does this epoch end below the offset.
+func getLastEpoch(deleted *controller.Topic, groupTerm uint64) int32 {
+	return cmp.Or(int32(min(groupTerm, deleted.Deletion.Term)), -1)
 }

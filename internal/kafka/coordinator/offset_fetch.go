@@ -46,7 +46,7 @@ func (c *Coordinator) FetchOffsets(
 		code = p.loadMetadata(ctx, offsets)
 	}
 	if code == 0 {
-		code = c.raiseRestoredOffsets(ctx, offsets)
+		code = c.raiseRestoredOffsets(ctx, catalog, offsets)
 	}
 	if code != 0 {
 		return nil, code

@@ -5,14 +5,15 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
+	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 )
 
 // raiseRestoredOffsets moves the offsets that come from a backup up to their log starts. A backup captures offsets before
 // records, so retention may have passed one whose consumer never lagged. That consumer would reset to the log end.
-func (c *Coordinator) raiseRestoredOffsets(ctx context.Context, offsets map[topicPartition]committedOffset) int16 {
-	restore := c.node.GetCatalog().Restore
+func (c *Coordinator) raiseRestoredOffsets(ctx context.Context, catalog *controller.Catalog, offsets map[topicPartition]committedOffset) int16 {
+	restore := catalog.Restore
 	var keys []topicPartition
 	var groups []ids.Group
 	for key, committed := range offsets {
@@ -32,6 +33,9 @@ func (c *Coordinator) raiseRestoredOffsets(ctx context.Context, offsets map[topi
 		}
 		if committed.offset < logStart {
 			committed.offset, committed.leaderEpoch = logStart, -1
+			if group := catalog.Groups[committed.logGroup]; group != nil && catalog.Topics[group.Topic].Deletion != nil {
+				committed.leaderEpoch = getLastEpoch(catalog.Topics[group.Topic], c.node.GetGroupView(group.ID).Term)
+			}
 			offsets[key] = committed
 		}
 	}
