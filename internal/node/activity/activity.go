@@ -20,7 +20,7 @@ const (
 	minActivationCount = 32
 	maxActivationCount = 512
 	// minUrgentRate, per second, bounds the time until the last election starts, however slow the ticks are.
-	minUrgentRate = 2500
+	minUrgentRate = 8000
 )
 
 // Scheduler moves replicas into and out of the active set.

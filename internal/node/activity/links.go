@@ -52,27 +52,27 @@ func (s *Scheduler) observeLink(p *peers.Peer) {
 	}
 }
 
-// queueLinkUsers takes followers first, because their groups may need a leader, and among them those with recent appends.
+// queueLinkUsers takes the followers without a leader first, and among them those with recent appends.
 func (s *Scheduler) queueLinkUsers(link *raft.Link) {
-	var unused, leaders []*group.Group
+	var used, unused, others []*group.Group
 	for _, g := range s.Groups.ListGroups() {
 		switch {
 		case !g.IsIdle() || !g.UsesLink(link):
-		case g.LedTerm != 0:
-			leaders = append(leaders, g)
+		case g.GetLeader() != ids.NoNode:
+			others = append(others, g)
 		case g.ByteRate.PerSecond == 0:
 			unused = append(unused, g)
 		default:
-			s.Groups.QueueUrgentActivation(g)
+			used = append(used, g)
 		}
 	}
-	for _, g := range unused {
-		if len(unused) <= maxImmediateElectionCount {
+	for index, g := range append(used, unused...) {
+		if index < maxImmediateElectionCount {
 			g.Activate()
 		}
 		s.Groups.QueueUrgentActivation(g)
 	}
-	for _, g := range leaders {
+	for _, g := range others {
 		s.Groups.QueueActivation(g)
 	}
 }
