@@ -38,21 +38,42 @@ func (c *Catalog) Apply(records []batch.Record) (*Catalog, error) {
 
 // ApplySharingUsers is Apply, except that a user whose record is identical in other shares its memory.
 func (c *Catalog) ApplySharingUsers(records []batch.Record, other *Catalog) (*Catalog, error) {
-	next := *c
-	next.changeLog.changes = slices.Clip(c.changeLog.changes)
-	copiedKinds := map[string]bool{}
+	draft := c.NewDraft()
+	if err := draft.applyRecords(records, other); err != nil {
+		return nil, err
+	}
+	return &draft.Catalog, nil
+}
+
+// Draft is a catalog that changes in place, so that many runs of records copy each map only once.
+type Draft struct {
+	Catalog
+	copiedKinds map[string]bool
+}
+
+// NewDraft returns a draft that starts as c, and never modifies it.
+func (c *Catalog) NewDraft() *Draft {
+	draft := &Draft{Catalog: *c, copiedKinds: map[string]bool{}}
+	draft.changeLog.changes = slices.Clip(c.changeLog.changes)
+	return draft
+}
+
+// AddRecords is Catalog.Apply in place. After an error, the draft is unusable.
+func (d *Draft) AddRecords(records []batch.Record) error { return d.applyRecords(records, &d.Catalog) }
+
+func (d *Draft) applyRecords(records []batch.Record, other *Catalog) error {
 	for _, record := range records {
 		kind, name, _ := strings.Cut(string(record.Key), "/")
-		if !copiedKinds[kind] {
-			copiedKinds[kind] = true
-			next.copyMaps(kind)
+		if !d.copiedKinds[kind] {
+			d.copiedKinds[kind] = true
+			d.copyMaps(kind)
 		}
-		if err := next.applyRecord(kind, name, record.Value, other); err != nil {
-			return nil, fmt.Errorf("catalog record %.300q at offset %d: %w", record.Key, record.Offset, err)
+		if err := d.applyRecord(kind, name, record.Value, other); err != nil {
+			return fmt.Errorf("catalog record %.300q at offset %d: %w", record.Key, record.Offset, err)
 		}
-		next.changeLog.addRecord(kind, name, &record)
+		d.changeLog.addRecord(kind, name, &record)
 	}
-	return &next, nil
+	return nil
 }
 
 // copyMaps stops sharing the maps that records of kind change. The others cost nothing, however large.

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"encoding/json"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -17,6 +18,13 @@ import (
 // maxQueuedCommands is the queue length at which the metadata leader refuses new commands. They are retried.
 const maxQueuedCommands = 256
 
+// Creations of topics that wait together share one batch. Each batch costs several round trips, and on each node a copy
+// of the catalog's maps.
+const (
+	maxSharedCreationCount = 64
+	maxSharedCreationBytes = 4 << 10 // of one command, which the loop decodes
+)
+
 // planFunction turns the current catalog into records. It runs off the loop.
 type planFunction func(*controller.Catalog, controller.View) ([]batch.Record, *controller.Error)
 
@@ -29,24 +37,30 @@ type queuedCommand struct {
 type commandKind int
 
 const (
-	kindNew commandKind = iota
+	kindNew      commandKind = iota
+	kindCreation             // a new command that creates a topic
 	kindContinuation
 	kindPeriodic
 )
 
 // admitCommand queues a new command, unless the queue is full.
-func (s *Service) admitCommand(plan planFunction, done func(commandReply)) {
+func (s *Service) admitCommand(payload []byte, plan planFunction, done func(commandReply)) {
 	if len(s.queue) >= maxQueuedCommands {
 		done(commandReply{IsUnavailable: true})
 		return
 	}
-	s.insertCommand(len(s.queue), queuedCommand{plan, done, kindNew})
+	kind := kindNew
+	var command controller.Command
+	if len(payload) <= maxSharedCreationBytes && json.Unmarshal(payload, &command) == nil && command.CreateTopic != nil {
+		kind = kindCreation
+	}
+	s.insertCommand(len(s.queue), queuedCommand{plan, done, kind})
 }
 
 // enqueueCommand queues a further step of an admitted command. New commands can neither displace nor delay it.
 func (s *Service) enqueueCommand(plan planFunction, done func(commandReply)) {
-	index := 0
-	for index < len(s.queue) && (index == 0 && s.isExecuting || s.queue[index].kind == kindContinuation) {
+	index := s.executingCount
+	for index < len(s.queue) && s.queue[index].kind == kindContinuation {
 		index++
 	}
 	s.insertCommand(index, queuedCommand{plan, done, kindContinuation})
@@ -61,63 +75,96 @@ func (s *Service) hasPeriodicCommand() bool {
 	return slices.ContainsFunc(s.queue, func(command queuedCommand) bool { return command.kind == kindPeriodic })
 }
 
-// runNextCommand plans one command at a time, against a catalog that holds the whole log. The command stays at
-// index 0 until it has finished.
+// runNextCommand plans one command at a time, or one run of creations, against a catalog that holds the whole log. They
+// stay at the start of the queue until they have finished.
 func (s *Service) runNextCommand() {
-	if s.isExecuting || len(s.queue) == 0 {
+	if s.executingCount > 0 || len(s.queue) == 0 {
 		return
 	}
-	command := s.queue[0]
-	s.isExecuting = true
-	finish := func(reply commandReply) {
-		command.done(reply)
-		s.queue, s.isExecuting = slices.Delete(s.queue, 0, 1), false
+	// A command that arrives later must not share this confirmation, because its refusal could be outdated.
+	plans := []planFunction{s.queue[0].plan}
+	for s.queue[0].kind == kindCreation && len(plans) < min(len(s.queue), maxSharedCreationCount) && s.queue[len(plans)].kind == kindCreation {
+		plans = append(plans, s.queue[len(plans)].plan)
+	}
+	s.executingCount = len(plans)
+	finish := func(replies []commandReply) {
+		for index, reply := range replies {
+			s.queue[index].done(reply)
+		}
+		s.queue, s.executingCount = slices.Delete(s.queue, 0, len(plans)), 0
 		s.Loop.Post(s.runNextCommand)
 	}
+	refuseAll := func() { finish(slices.Repeat([]commandReply{{IsUnavailable: true}}, len(plans))) }
 	s.Access.ConfirmLeader(ids.MetadataGroup, func(g *group.Group, err error) {
 		if err != nil || g.GetWaiterCount() > 0 {
-			finish(commandReply{IsUnavailable: true})
+			refuseAll()
 			return
 		}
 		offset, term := g.GetState().NextOffset, g.GetTerm()
 		s.awaitCatalog(commandReply{Offset: offset}, s.Now()+commandTimeout, func(bool) {
-			if s.reader.offset != offset || s.isCatalogFromPeer || g.GetProposedOffset() != offset {
-				finish(commandReply{IsUnavailable: true})
-				return
+			switch {
+			case s.reader.offset != offset || s.isCatalogFromPeer || g.GetProposedOffset() != offset:
+				refuseAll()
+			case offset == 0:
+				s.commitPlans([]planFunction{s.planBootstrap()}, term, func([]commandReply) { refuseAll() })
+			default:
+				s.commitPlans(plans, term, finish)
 			}
-			if offset == 0 {
-				s.planCommand(s.planBootstrap(), term, func(commandReply) { finish(commandReply{IsUnavailable: true}) })
-				return
-			}
-			s.planCommand(command.plan, term, finish)
 		})
 	})
 }
 
-func (s *Service) planCommand(plan planFunction, term uint64, finish func(commandReply)) {
-	catalog, view, offset := s.GetCatalog(), s.buildView(term), s.reader.offset
+// commitPlans appends the records of all plans as one batch, and passes a reply for each to finish.
+func (s *Service) commitPlans(plans []planFunction, term uint64, finish func([]commandReply)) {
+	catalog, view := s.GetCatalog(), s.buildView(term)
 	var data batch.Batch
-	var refusal *controller.Error
+	var replies []commandReply
 	s.Loop.Go(func() {
 		var records []batch.Record
-		records, refusal = plan(catalog, view)
-		if len(records) > 0 {
+		if records, replies = runPlans(plans, catalog, view); len(records) > 0 {
 			data = batch.Build(records)
 		}
 	}, func() {
 		if data == nil {
-			finish(commandReply{Refusal: refusal, Offset: offset, Term: term})
+			finish(replies)
 			return
 		}
 		s.Appends.StartAppend(&appends.Request{Group: ids.MetadataGroup, Batch: data, RequiredTerm: term, Timeout: commandTimeout, Done: func(result appends.Result) {
-			isUnknown := result.Err == nodeerr.ErrOutcomeUnknown
-			finish(commandReply{
-				Refusal: refusal,
-				Offset:  offset + data.GetOffsetCount(), Term: term, IsUnknown: isUnknown,
-				IsUnavailable: result.Err != nil && !isUnknown,
-			})
+			if result.Err != nil {
+				markUncommitted(replies, view.Offset, result.Err == nodeerr.ErrOutcomeUnknown)
+			}
+			finish(replies)
 		}})
 	})
+}
+
+// runPlans gives each plan the catalog with the records of those before it. The replies assume that all records commit.
+func runPlans(plans []planFunction, catalog *controller.Catalog, view controller.View) (records []batch.Record, replies []commandReply) {
+	draft := catalog.NewDraft()
+	for index, plan := range plans {
+		planned, refusal := plan(&draft.Catalog, view)
+		for position := range planned {
+			planned[position].Offset = view.Offset + int64(position)
+		}
+		records, view.Offset = append(records, planned...), view.Offset+int64(len(planned))
+		replies = append(replies, commandReply{Refusal: refusal, Offset: view.Offset, Term: view.Term})
+		if index+1 < len(plans) && draft.AddRecords(planned) != nil {
+			break // every node halts at those records
+		}
+	}
+	return records, append(replies, slices.Repeat([]commandReply{{IsUnavailable: true}}, len(plans)-len(replies))...)
+}
+
+// markUncommitted changes the replies of runPlans for a batch at startOffset whose append has failed.
+func markUncommitted(replies []commandReply, startOffset int64, isUnknown bool) {
+	for index := range replies {
+		reply := &replies[index]
+		if reply.Offset > startOffset {
+			startOffset, reply.IsUnknown, reply.IsUnavailable = reply.Offset, isUnknown, !isUnknown
+		} else { // It has no records, and its refusal may follow from those of another command.
+			*reply = commandReply{IsUnavailable: true}
+		}
+	}
 }
 
 func (s *Service) buildView(term uint64) controller.View {

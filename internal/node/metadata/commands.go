@@ -107,7 +107,7 @@ func (s *Service) runCommand(payload []byte, probe *deletionProbe, reply func([]
 	var deletion *controller.Deletion
 	var probedName string
 	var changesAccess, revokesAccess, revokesCertificates, needsProbe, isRevokeAll, isUnfinished bool
-	submitCommand := s.admitCommand
+	submitCommand := func(plan planFunction, done func(commandReply)) { s.admitCommand(payload, plan, done) }
 	if probe != nil {
 		submitCommand = s.enqueueCommand
 	}

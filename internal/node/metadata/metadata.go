@@ -25,7 +25,7 @@ type Service struct {
 	checks               topicChecks
 	replicaCheck         replicaCheck
 	queue                []queuedCommand
-	isExecuting          bool
+	executingCount       int // of the commands at the start of queue
 	isRegistering        bool
 	isJoining            bool
 	catalog              atomic.Pointer[controller.Catalog]

@@ -29,10 +29,10 @@ func preparePartitions(_ context.Context, s *step) (workload, error) {
 	}, nil
 }
 
-// prepareTopics creates topics of one partition from 16 clients, and then lists all topics twice a second.
+// prepareTopics creates topics of one partition from 64 clients, and then lists all topics twice a second.
 func prepareTopics(_ context.Context, s *step) (workload, error) {
 	return workload{
-		build: func(ctx context.Context) { s.createTopics(ctx, 16, 1) },
+		build: func(ctx context.Context) { s.createTopics(ctx, 64, 1) },
 		sustain: func(ctx context.Context) {
 			s.sustainInParallel(ctx, 1, 500*time.Millisecond, func(int) error {
 				_, err := kmsg.NewPtrMetadataRequest().RequestWith(ctx, s.kafka)
