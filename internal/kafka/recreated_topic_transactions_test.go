@@ -2,22 +2,41 @@ package kafka
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/expectedtest"
+	"pacelog/internal/node"
 )
 
-// commitWithoutMember adds an offset of testTopic to a transaction as KafkaJS and aiokafka do.
+// commitWithoutMember adds an offset of testTopic to a transaction as KafkaJS and aiokafka do. It returns 0 if the
+// coordinator appends the offset. The fake node has no open transactions, so it refuses that append.
 func (h *harness) commitWithoutMember() int16 {
+	var isAppended atomic.Bool
+	h.node.setAppendHandler(func(request *node.AppendRequest) {
+		if request.TransactionalID == "" {
+			h.node.commit(request)
+			return
+		}
+		isAppended.Store(true)
+		request.Done(node.AppendResult{Err: node.ErrTransactionState})
+	})
+	defer h.node.setAppendHandler(nil)
 	request := &kmsg.TxnOffsetCommitRequest{
 		TransactionalID: "pipeline", Group: testGroup, ProducerID: 1, Generation: -1,
 		Topics: []kmsg.TxnOffsetCommitRequestTopic{{Topic: testTopic, Partitions: []kmsg.TxnOffsetCommitRequestTopicPartition{{Offset: 7}}}},
 	}
-	return h.server.coordinator.CommitTransactionalOffsets(h.t.Context(), request, func(string) int16 { return 0 }).Topics[0].Partitions[0].ErrorCode
+	code := h.server.coordinator.CommitTransactionalOffsets(h.t.Context(), request, func(string) int16 { return 0 }).Topics[0].Partitions[0].ErrorCode
+	if isAppended.Load() {
+		return 0
+	}
+	require.NotZero(h.t, code)
+	return code
 }
 
 func TestTransactionWithoutAMemberCommitsNoPositionOfADeletedTopic(t *testing.T) {
