@@ -3,7 +3,8 @@
 // sets the virtual time. An idle flow has no state.
 //
 // When clients time out before a round ends, fair shares alone would serve an arbitrary subset of them each time. The
-// retries of a group therefore pool their shares, and take those turns in the order of their first attempts.
+// retries of a group therefore pool their shares, and take those turns in the order of their first attempts. The groups
+// that are due then go in the order of their last service, however long their clients have been away.
 package fairqueue
 
 import "time"
@@ -27,6 +28,8 @@ type Group[T any] struct {
 	// that it needs no progress of its own: the next turn comes at nextRetryTime.
 	retryTurn     Item[*Flow[T]]
 	nextRetryTime int64
+	// finishTime is when the group has earned all that it was served. If that has passed, it ranks the group among those that are due.
+	finishTime int64
 }
 
 // Flow is one sender in one group. The queue knows only the size of its next item.
@@ -51,6 +54,7 @@ type Queue[T any] struct {
 	groupCount  int
 	busyPeriod  uint64 // increases whenever the empty queue gets a flow
 	phase       uint16
+	hasTimeouts bool // a retry has arrived since a service last emptied the queue
 }
 
 // GetGroupCount returns the number of groups with a queued flow.
@@ -76,7 +80,7 @@ func (q *Queue[T]) getOvertakeStart(group *Group[T]) int64 {
 // CanOvertake reports whether an item of a new flow would finish before every queued one, given its group's credit.
 func (q *Queue[T]) CanOvertake(group *Group[T], size int) bool {
 	first := q.turns.GetFirst()
-	return first == nil || q.getOvertakeStart(group)+group.getCost(size) <= first.key
+	return first == nil || q.getOvertakeStart(group)+group.getCost(size) <= max(first.key, q.virtualTime)
 }
 
 // RecordOvertaking charges an item that was served without being queued, so that such items starve no flow.
@@ -90,6 +94,9 @@ func (q *Queue[T]) RecordOvertaking(group *Group[T], size int) {
 func (q *Queue[T]) Push(flow *Flow[T], size int) {
 	cost := flow.Group.getCost(size)
 	switch {
+	case q.hasTimeouts && flow.Group.flowCount == 0:
+		// It would otherwise time out behind the retries, and its client may return much later.
+		cost = min(cost, flow.Group.finishTime-q.virtualTime)
 	case flow.remainingTime > 0:
 		cost = min(cost, flow.remainingTime)
 	case !flow.wasServed && flow.Group.flowCount == 0:
@@ -105,6 +112,7 @@ func (q *Queue[T]) Push(flow *Flow[T], size int) {
 // PushRetry queues a flow whose next item of size bytes has waited in vain, from firstAttemptTime.
 func (q *Queue[T]) PushRetry(flow *Flow[T], size int, firstAttemptTime time.Duration) {
 	q.addFlow(flow, size, true)
+	q.hasTimeouts = true
 	flow.Group.retries.SetKey(&flow.turn, int64(firstAttemptTime))
 	q.updateRetryTurn(flow.Group)
 }
@@ -127,19 +135,25 @@ func (q *Queue[T]) updateRetryTurn(group *Group[T]) {
 		group.retryTurn.Value = nil
 		return
 	}
-	if group.retryTurn.Value = oldest.Value; !group.retryTurn.IsInHeap() {
-		q.turns.SetKey(&group.retryTurn, max(group.nextRetryTime, q.virtualTime+1))
+	// By finishTime, the retries also get the shares that the group's other flows have not used before their timeouts.
+	dueTime := max(group.nextRetryTime, q.virtualTime+1)
+	if group.retryTurn.Value = oldest.Value; group.retryTurn.IsInHeap() {
+		dueTime = max(group.nextRetryTime, group.retryTurn.key)
 	}
+	q.turns.SetKey(&group.retryTurn, min(dueTime, group.finishTime))
 }
 
 // Serve removes the first flow, whose item has been served.
 func (q *Queue[T]) Serve(flow *Flow[T]) {
-	q.virtualTime = max(q.virtualTime, q.turns.GetFirst().key)
-	if group := flow.Group; flow.isRetry {
+	q.virtualTime = max(q.virtualTime+1, q.turns.GetFirst().key) // equal items keep their order in the next round
+	group := flow.Group
+	if group.finishTime = max(group.finishTime, q.virtualTime) + int64(flow.size); flow.isRetry {
 		group.nextRetryTime = q.virtualTime + int64(flow.size)*int64(group.flowCount)/int64(group.retries.GetLength())
-		q.turns.Remove(&group.retryTurn)
 	}
+	q.turns.Remove(&group.retryTurn)
 	q.Remove(flow)
+	q.updateRetryTurn(group)
+	q.hasTimeouts = q.hasTimeouts && q.groupCount > 0
 	flow.remainingTime, flow.wasServed = 0, true
 }
 

@@ -8,6 +8,10 @@ const (
 	maxRetryDelay     = 15 * time.Second
 	retrySlotDuration = 100 * time.Millisecond
 	retrySlotCount    = int64(maxRetryDelay/retrySlotDuration) + 1
+	// A pause lasts at most maxFewClientsDelay, or delayPerClient for each paused client. A few clients cause few refusals,
+	// and a group gets no append at all while its only ones pause.
+	maxFewClientsDelay = 3 * time.Second
+	delayPerClient     = 100 * time.Millisecond
 )
 
 // retrySchedule lets the backlog wait in the clients. Each pauses for as long as the node needs to commit the refused
@@ -16,8 +20,11 @@ type retrySchedule struct {
 	// returningBytes is a ring of the refused bytes, by the slot in which their pause ends. pausedBytes is its sum.
 	returningBytes [retrySlotCount]int
 	pausedBytes    int
-	firstSlot      int64
-	endTime        time.Duration // of the longest pause
+	// returningClientCounts and pausedClientCount are the same for the connections.
+	returningClientCounts [retrySlotCount]int
+	pausedClientCount     int
+	firstSlot             int64
+	endTime               time.Duration // of the longest pause
 }
 
 // isActive reports that the node is overloaded as a whole, so that a blocked group's retries should wait too.
@@ -29,6 +36,8 @@ func (s *retrySchedule) dropEndedPauses(now time.Duration) {
 	for s.firstSlot = max(s.firstSlot, slot-retrySlotCount); s.firstSlot < slot; s.firstSlot++ {
 		s.pausedBytes -= s.returningBytes[s.firstSlot%retrySlotCount]
 		s.returningBytes[s.firstSlot%retrySlotCount] = 0
+		s.pausedClientCount -= s.returningClientCounts[s.firstSlot%retrySlotCount]
+		s.returningClientCounts[s.firstSlot%retrySlotCount] = 0
 	}
 }
 
@@ -40,13 +49,15 @@ func (s *retrySchedule) addRetry(request *Request, now time.Duration, drainRate 
 		return 0 // only a connection can be paused
 	}
 	s.dropEndedPauses(now)
-	maxDelay := min((now-request.getFirstAttemptTime())/2, maxRetryDelay)
+	maxDelay := min((now-request.getFirstAttemptTime())/2, max(maxFewClientsDelay, time.Duration(s.pausedClientCount)*delayPerClient), maxRetryDelay)
 	getDelay := func() time.Duration {
 		return time.Duration(min(float64(s.pausedBytes)/max(drainRate, 1), maxDelay.Seconds()) * float64(time.Second))
 	}
 	// All appends that were in flight share one pause, or a connection would wait for its own bytes.
 	if request.arrivalTime > stream.pauseStart {
 		stream.pauseStart, stream.pauseEnd = now, now+getDelay()
+		s.returningClientCounts[int64(stream.pauseEnd/retrySlotDuration)%retrySlotCount]++
+		s.pausedClientCount++
 	}
 	s.returningBytes[int64(max(stream.pauseEnd, now)/retrySlotDuration)%retrySlotCount] += request.getCost()
 	s.pausedBytes += request.getCost()
