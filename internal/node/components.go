@@ -113,7 +113,7 @@ func (n *Node) connectComponents(config Config, environment Environment, disks *
 	n.wal.Init(n.process, walwriter.Dependencies{CatchUp: n.catchUp, Scheduler: n.scheduler, Events: n.events})
 	n.disk.Init(n.process, diskspace.Dependencies{Disks: disks, WAL: &n.wal, CatchUp: n.catchUp, Stores: &n.stores, Replicas: &n.replicas})
 	n.prober.Init(n.process, devices.Dependencies{
-		Schedulers: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk, Events: n.events,
+		Schedulers: n.scheduler, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk, Health: &n.health, Events: n.events,
 	})
 	n.peers.Init(n.process, peers.Dependencies{
 		CatchUp: n.catchUp, Network: environment.Network, Directory: &n.directory, WAL: &n.wal, Disk: &n.disk,

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pacelog/internal/leadership"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/process"
 	"pacelog/internal/storage/vfs"
@@ -15,8 +16,11 @@ const (
 	// ProbeInterval is the age from which a secondary detects an earlier state of the primary.
 	ProbeInterval = time.Second
 	// A probe that lasts while maxSkippedCount more are due counts as a failure, unless its disk completes other writes. Unlike
-	// a timeout, that excludes a pause of the process. It must be short, because the WAL fills while the flush hangs.
-	maxSkippedCount = 3
+	// a timeout, that excludes a pause of the process. It must be short while the unflushed backlog exceeds minUrgentBacklog of its
+	// bound. Below that, appends do not notice the stall, and a failure would move the leaders for nothing.
+	maxSkippedCount       = 10
+	maxUrgentSkippedCount = 3
+	minUrgentBacklog      = 0.25
 )
 
 // Dependencies is everything outside this package that it may call.
@@ -25,6 +29,7 @@ type Dependencies struct {
 	Directory  Directory
 	WAL        interface{ GetSyncedSequence() uint64 }
 	Disk       interface{ RecordDiskError(disk int, err error) }
+	Health     interface{ GetHealth() leadership.Health }
 	Events     interface{ FinishStop() }
 }
 
@@ -71,8 +76,9 @@ func (p *Prober) TickProbes() {
 		case current.isOnPrimary || p.sharesWALDisk(index) || completed != current.completed: // the WAL shows a stall of its own disk
 			current.skippedCount, current.completed = 0, completed
 		default:
-			if current.skippedCount++; current.skippedCount >= maxSkippedCount {
-				p.Disk.RecordDiskError(index+1, fmt.Errorf("no write or sync has completed for %s", maxSkippedCount*ProbeInterval))
+			current.skippedCount++
+			if current.skippedCount >= maxSkippedCount || current.skippedCount >= maxUrgentSkippedCount && p.Health.GetHealth().Pressure > minUrgentBacklog {
+				p.Disk.RecordDiskError(index+1, fmt.Errorf("no write or sync has completed for %s", time.Duration(current.skippedCount)*ProbeInterval))
 			}
 		}
 	}
