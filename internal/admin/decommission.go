@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"pacelog/internal/api"
 	"pacelog/internal/catchup"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
 )
 
 func (s *Service) startDecommission(request *http.Request, body *api.Empty) (*api.Decommission, error) {
@@ -135,7 +137,8 @@ func (c *clusterState) explainStall(id ids.Node, leaderless, restoring []string,
 	var held, blocked, unknown []string
 	if report := c.reports[id]; report != nil {
 		for _, replica := range report.Replicas {
-			if group := c.catalog.Groups[replica.Group]; group != nil && replica.HeldTransfer != "" && c.getView(group.ID).IsChanging {
+			isWaiting := strings.Contains(replica.HeldTransfer, leadership.HoldRecentChange)
+			if group := c.catalog.Groups[replica.Group]; group != nil && (isWaiting || replica.HeldTransfer != "" && c.getView(group.ID).IsChanging) {
 				held = append(held, group.GetName())
 			}
 		}

@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 )
 
 // A joint membership of two sole voters needs both nodes and their link, so it should last only as long as the handover.
@@ -30,11 +31,14 @@ func TestMovingSoleReplicaLeavesItsJointMembershipPromptly(t *testing.T) {
 		s.runFor(time.Second)
 		for index, id := range groups {
 			if view := s.leader.node.GetGroupView(id); view.IsChanging {
-				if jointSeconds[index]++; jointSeconds[index] > 30 {
+				if jointSeconds[index]++; jointSeconds[index] > 5 {
 					err = fmt.Errorf("the membership of group %d is joint for %d s: %+v", id, jointSeconds[index], view.Membership.Members)
 				}
 			}
 		}
 	}
-	expectedtest.RequireFailure(t, err, "is joint for")
+	require.NoError(t, err)
+	for _, id := range groups {
+		require.Len(t, s.leader.node.GetGroupView(id).Voters, 1, "group %d", id)
+	}
 }

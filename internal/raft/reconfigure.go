@@ -31,6 +31,16 @@ func findPlacement(placements []Placement, member Member) (Placement, bool) {
 // once the new voters have backfilled, and leave it once a majority of them holds the whole log. It
 // returns true if the next step needs another leader, because this one is not among the new voters.
 func (g *Group) Reconfigure(placements []Placement, getRack RackFunc, time int64) (needsTransfer bool) {
+	return g.reconfigure(placements, getRack, time, true)
+}
+
+// ReconfigureWithoutHandover is Reconfigure for a leader that may not hand over yet. It postpones a joint membership that only a
+// handover can end, because that needs a majority of both sides for as long as it lasts.
+func (g *Group) ReconfigureWithoutHandover(placements []Placement, getRack RackFunc, time int64) (needsTransfer bool) {
+	return g.reconfigure(placements, getRack, time, false)
+}
+
+func (g *Group) reconfigure(placements []Placement, getRack RackFunc, time int64, mayHandOver bool) (needsTransfer bool) {
 	if !g.IsEstablishedLeader() || g.leader.transfer.isActive() || g.membership.Index > g.commit {
 		return false
 	}
@@ -59,10 +69,29 @@ func (g *Group) Reconfigure(placements []Placement, getRack RackFunc, time int64
 		g.proposeMembership(next, time)
 	case g.membership.IsJoint():
 		return g.leaveJointMembership(time)
-	case g.planJointMembership(next, placements, getRack):
+	case g.planJointMembership(next, placements, getRack) && (mayHandOver || !g.canAwaitHandover(next)):
 		g.proposeMembership(next, time)
 	}
 	return false
+}
+
+// canAwaitHandover reports that next removes this leader, and neither adds to the voters nor replaces an impaired one.
+func (g *Group) canAwaitHandover(next *Membership) bool {
+	addedCount, isRemoved := 0, false
+	for _, member := range next.Members {
+		switch f := g.leader.findFollower(member.ID); {
+		case member.IsVoter && !member.WasVoter:
+			addedCount++
+		case member.IsVoter || !member.WasVoter:
+		case f.isSelf:
+			addedCount, isRemoved = addedCount-1, true
+		case !f.isAlive() || f.link.IsFailed || !g.isMemberInStep(f):
+			return false
+		default:
+			addedCount--
+		}
+	}
+	return isRemoved && addedCount <= 0
 }
 
 // planJointMembership turns next, a copy of the membership, into a joint one if the voters should change

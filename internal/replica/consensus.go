@@ -120,6 +120,10 @@ func (r *Replica) Reconfigure(placements []raft.Placement, getRack raft.RackFunc
 	return r.consensus.Reconfigure(placements, getRack, time)
 }
 
+func (r *Replica) ReconfigureWithoutHandover(placements []raft.Placement, getRack raft.RackFunc, time int64) (needsTransfer bool) {
+	return r.consensus.ReconfigureWithoutHandover(placements, getRack, time)
+}
+
 func (r *Replica) SetDiskless(isDiskless bool) { r.consensus.SetDiskless(isDiskless) }
 
 func (r *Replica) AppendFollowerEpochs(epochs []uint64) []uint64 {

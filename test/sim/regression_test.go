@@ -309,7 +309,7 @@ func TestLearnerJoinsWhileARemovedLeaderWaits(t *testing.T) {
 		leaving, wiped := s.followers[0], s.followers[1]
 		s.awaitCall("a transfer", func(done func(error)) { s.leader.process.node.TransferLeader(dataGroup, leaving.config.ID, true, done) })
 		s.execute(controller.Command{SetNodeState: &controller.SetNodeState{Nodes: []ids.Node{leaving.config.ID}, State: controller.NodeDecommissioning}})
-		s.waitUntil("a joint membership", 10*time.Second, func() bool { return s.getDataModel().membership.IsJoint() })
+		s.enterJointMembership(leaving)
 		wiped.cutPower()
 		wiped.replaceDisk(memfs.New(0))
 		wiped.start()

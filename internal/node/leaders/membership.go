@@ -3,12 +3,18 @@ package leaders
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/leadership"
 	"pacelog/internal/node/group"
 	"pacelog/internal/raft"
 )
+
+// jointLeadTime is how long before a leader may move its removal begins. The new voters must exist by then, or a drain or
+// the balancer would use the group's leader change of that minute for an outgoing voter.
+const jointLeadTime = 2 * time.Second
 
 // AdvanceMembership proposes the next step toward the group's placement. It requires an established leader.
 func (s *Supervisor) AdvanceMembership(g *group.Group) {
@@ -17,7 +23,11 @@ func (s *Supervisor) AdvanceMembership(g *group.Group) {
 	}
 	now := s.Peers.GetTimeBounds().Earliest.UnixMilli()
 	previous := g.GetMembership()
-	getState(g).isLeaving = g.Reconfigure(s.getPlacements(g), s.getRack, now)
+	reconfigure := g.ReconfigureWithoutHandover
+	if s.mayMove(g) || g.GetLeaderAge() >= leadership.MinLeaderAge-jointLeadTime || s.Health.GetHealth().IsFailed {
+		reconfigure = g.Reconfigure
+	}
+	getState(g).isLeaving = reconfigure(s.getPlacements(g), s.getRack, now)
 	if g.GetMembership() != previous {
 		g.AdvanceEpoch() // a reads.Watch must not be confirmed by the previous voters
 	}
