@@ -24,7 +24,7 @@ func (s *Supervisor) AdvanceMembership(g *group.Group) {
 	now := s.Peers.GetTimeBounds().Earliest.UnixMilli()
 	previous := g.GetMembership()
 	reconfigure := g.ReconfigureWithoutHandover
-	if s.mayMove(g) || g.GetLeaderAge() >= leadership.MinLeaderAge-jointLeadTime || s.Health.GetHealth().IsFailed {
+	if s.mayMove(g) || g.GetLeaderAge()+jointLeadTime >= leadership.MinLeaderAge || s.Health.GetHealth().IsFailed {
 		reconfigure = g.Reconfigure
 	}
 	getState(g).isLeaving = reconfigure(s.getPlacements(g), s.getRack, now)
