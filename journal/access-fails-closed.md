@@ -32,7 +32,7 @@ A stopped node and one behind a firewall look the same to the leader, and a stop
 | Peers remember a departure notice | A leader that heard the stop may never hear the next start, which another leader confirms |
 | **The catalog records each start and graceful stop** | Chosen. It needs no clock, and covers patching. A crash leaves the outcome unknown until the node is back or decommissioned |
 
-The leases were only reasoned about, not built.
+Those two leases were only reasoned about. [A lease from the leader of any group](bugs/bug-removed-node-admits-revoked-users.md) was built later, for the nodes that a revocation skips because they were removed.
 
 A start record is the confirmation itself: a catalog that holds it holds everything before it. So if the catalog after a revocation says "stopped", every later process has the revocation.
 Three details keep that true.

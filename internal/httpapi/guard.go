@@ -134,7 +134,8 @@ func (s *Server) authenticateRequest(r *http.Request) (*auth.Principal, *apiErro
 		return nil, newError(errUnauthenticated, "%s", loginAdvice)
 	}
 	if !s.node.GetCatalogStatus().AreUsersCurrent && (needsUsers || !s.isAllowedWithOldCatalog(r)) {
-		return nil, newError(errUnavailable, "this node admits no login until a metadata leader has confirmed its users and revocations; "+
+		return nil, newError(errUnavailable, "this node admits no login until a metadata leader has confirmed its users and revocations, "+
+			"nor while it reaches the leader of no group; "+
 			"with the admin certificate, run pacelog cluster status or, for a new cluster, pacelog cluster init")
 	}
 	checkLogin := func() (*auth.Principal, error) {

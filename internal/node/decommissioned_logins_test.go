@@ -5,30 +5,113 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pacelog/internal/controller"
 	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/storage/vfs/memfs"
 )
 
-func TestDecommissionedNodeThatRunsCutOffAdmitsNoRevokedUser(t *testing.T) {
-	t.Parallel()
-	s := newAuthenticatedScenario(t)
-	leader, isolated, _ := s.getMetadataRoles()
+var operatorRevocation = controller.Command{DeleteUser: &controller.DeleteUser{Name: "operator"}}
+
+func (m *testMember) admitsOperator() bool {
+	return m.node.GetCatalogStatus().AreUsersCurrent && m.node.GetCatalog().GetUser("operator") != nil
+}
+
+func (s *scenario) addFourthMember() {
 	added := &testMember{cluster: s.testCluster, id: 4, fs: memfs.New(1)}
 	s.members = append(s.members, added)
 	s.start(added)
 	s.runFor(10 * time.Second)
+}
+
+func (s *scenario) decommissionMember(leader, removed *testMember) {
+	leader.executeCommand(s.t, controller.Command{SetNodeState: &controller.SetNodeState{Nodes: []ids.Node{removed.id}, State: controller.NodeDecommissioning}})
+	s.waitUntil("the node is decommissioned", func() bool { return leader.node.GetCatalog().Nodes[removed.id].State == controller.NodeDecommissioned })
+}
+
+// createSoleReplica creates the topic "single" on holder.
+func (s *scenario) createSoleReplica(leader, holder *testMember) {
+	leader.executeCommand(s.t, controller.Command{CreateTopic: &controller.CreateTopic{
+		Name: "single", GroupCount: 1, ReplicaCount: 1, Assignments: [][]ids.Node{{holder.id}},
+	}})
+	s.runFor(3 * time.Second)
+}
+
+func TestDecommissionedNodeThatRunsCutOffAdmitsNoRevokedUser(t *testing.T) {
+	t.Parallel()
+	for _, isCutOffFirst := range []bool{true, false} {
+		s := newAuthenticatedScenario(t)
+		leader, isolated, _ := s.getMetadataRoles()
+		s.addFourthMember()
+		if !isCutOffFirst { // The node then has its whole lease.
+			s.decommissionMember(leader, isolated)
+		}
+		s.isBlocked = func(a, _ *testMember) bool { return a == isolated }
+		s.runFor(2 * time.Second)
+		if isCutOffFirst {
+			s.decommissionMember(leader, isolated)
+		}
+		leader.executeCommand(t, operatorRevocation)
+		require.False(t, isolated.admitsOperator(), "when the revocation succeeds")
+		require.False(t, s.scheduler.RunUntil(isolated.admitsOperator, time.Minute))
+	}
+}
+
+func TestDecommissionedNodeGetsNoLoginLease(t *testing.T) {
+	t.Parallel()
+	s := newAuthenticatedScenario(t)
+	leader, removed, _ := s.getMetadataRoles()
+	s.addFourthMember()
+	s.decommissionMember(leader, removed)
+	s.runFor(10 * time.Second)
+	require.False(t, removed.admitsOperator())
+}
+
+func TestOneHealthyGroupKeepsLoginsWithoutTheMetadataGroup(t *testing.T) {
+	t.Parallel()
+	s := newAuthenticatedScenario(t)
+	leader, holder, other := s.getMetadataRoles()
+	s.addFourthMember()
+	s.createSoleReplica(leader, holder)
+	forwarder := s.members[3]
+	s.cutPower(leader, other)
+	require.False(t, s.scheduler.RunUntil(func() bool { return !holder.admitsOperator() || !forwarder.admitsOperator() }, time.Minute))
+	require.Equal(t, ids.NoNode, holder.node.GetGroupView(ids.MetadataGroup).Leader)
+}
+
+func TestLoginsSurviveTheLossOfTheMetadataLeaderAndReturnWithAMajority(t *testing.T) {
+	t.Parallel()
+	s := newAuthenticatedScenario(t)
+	leader, survivor, other := s.getMetadataRoles()
+	s.cutPower(leader)
+	require.False(t, s.scheduler.RunUntil(func() bool { return !survivor.admitsOperator() || !other.admitsOperator() }, time.Minute))
+
+	s.cutPower(other)
+	s.waitUntil("the lease expires", func() bool { return !survivor.admitsOperator() })
+	s.start(other)
+	s.waitUntil("logins are admitted", survivor.admitsOperator)
+}
+
+// The node sees the same as the holder of a healthy group during an outage of all other nodes.
+func TestDecommissionedNodeThatLeadsAnAbandonedGroupAdmitsNoRevokedUser(t *testing.T) {
+	t.Parallel()
+	s := newAuthenticatedScenario(t)
+	leader, isolated, _ := s.getMetadataRoles()
+	s.addFourthMember()
+	s.createSoleReplica(leader, isolated)
 	s.isBlocked = func(a, _ *testMember) bool { return a == isolated }
 	s.runFor(3 * time.Second)
-
-	leader.executeCommand(t, controller.Command{SetNodeState: &controller.SetNodeState{Nodes: []ids.Node{isolated.id}, State: controller.NodeDecommissioning}})
-	s.waitUntil("the node is decommissioned", func() bool { return leader.node.GetCatalog().Nodes[isolated.id].State == controller.NodeDecommissioned })
-	leader.executeCommand(t, controller.Command{DeleteUser: &controller.DeleteUser{Name: "operator"}})
+	id := leader.node.GetCatalog().Topics["single"].Groups[0]
+	request := RecoveryRequest{Group: id, StartsEmpty: true, KnownTerm: leader.node.GetGroupView(id).Term}
+	s.awaitCall(func(done func(error)) { leader.node.RecoverGroup(request, done) })
+	s.decommissionMember(leader, isolated)
+	leader.executeCommand(t, operatorRevocation)
 	s.runFor(time.Minute)
 
 	var err error
-	if isolated.node.GetCatalogStatus().AreUsersCurrent && isolated.node.GetCatalog().GetUser("operator") != nil {
+	if isolated.admitsOperator() {
 		err = errors.New("the node still admits the user")
 	}
 	expectedtest.RequireFailure(t, err, "still admits")

@@ -15,8 +15,8 @@ A lease would end its logins, and those of the last node of every three-node clu
 
 On four processes, with dropped and with rejected packets, such a node gave a revoked operator its local reads, status, metrics, and unconfirmed lists of users and ACLs. It refused the topic's description and the backup's catalog.
 Those are the answers that a node without any leader owes to a valid user, so a lease on "no partition has a leader" would remove exactly them, in every outage of a majority. It would also have to be waited out: there, the decommission
-and the revocation were complete about five seconds after the cut.
+and the revocation were complete about five seconds after the cut. [That lease was built later](bug-removed-node-admits-revoked-users.md), at this cost. It does not help the lone node: no leader can renew it, and the recovery must stay possible.
 
 **Cost.** After such a recovery, the two sides stay apart until an operator resets one.
 
-**Test.** `TestRecoveryByARevokedCertificateFencesNoNodeThatKnowsIt`, which also holds an expected failure. The other is `TestDecommissionedNodeThatRunsCutOffAdmitsNoRevokedUser`.
+**Test.** `TestRecoveryByARevokedCertificateFencesNoNodeThatKnowsIt`, which also holds an expected failure.

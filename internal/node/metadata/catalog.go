@@ -221,6 +221,7 @@ func (s *Service) checkCatalogCurrent() {
 		s.hasLoadedCatalog = true
 	}
 	s.confirmStart()
+	s.tickLoginLease()
 	if isCurrent := s.hasLoadedCatalog && !s.isBehindPeer(); s.isCatalogCurrent.Swap(isCurrent) != isCurrent {
 		s.Routes.AdvanceTopologyVersion()
 	}

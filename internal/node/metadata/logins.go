@@ -14,13 +14,15 @@ import (
 )
 
 // A node may have missed any revocation while it was down, so it admits no login until a metadata leader has confirmed
-// its catalog. It keeps admitting them afterwards, also during an outage of the metadata group.
+// its catalog. It keeps admitting them afterwards, also during an outage of the metadata group, while it has a loginLease.
 
 const methodRecordStop = "node.record-stop"
 
 // AreUsersCurrent reports that the node may admit logins: a metadata leader has confirmed the catalog since the
-// process started, and the catalog is not known to lag now.
-func (s *Service) AreUsersCurrent() bool { return s.isConfirmed.Load() && s.IsCatalogCurrent() }
+// process started, the catalog is not known to lag now, and the node's lease has not expired.
+func (s *Service) AreUsersCurrent() bool {
+	return s.isConfirmed.Load() && s.IsCatalogCurrent() && s.hasLoginLease()
+}
 
 // recordsProcess reports whether the catalog holds this node's start and stop; see controller.Process.
 func (s *Service) recordsProcess() bool {

@@ -18,6 +18,7 @@ type Service struct {
 	Dependencies
 
 	userPause userPause
+	lease     loginLease
 
 	reconciliation       reconciliation
 	reader               catalogReader

@@ -31,6 +31,8 @@ const (
 type catalogVersions struct {
 	Stored    replica.Version `json:"stored"` // what methodReadCatalog can serve
 	Published replica.Version `json:"published"`
+	// LeaseWaitMillis is how long a process that is no longer a member may still hold a loginLease from the sender.
+	LeaseWaitMillis int64 `json:"lease_wait_ms,omitempty"`
 }
 
 // peerComparison is what one live peer has answered since the local replica stopped following a leader.
@@ -164,5 +166,7 @@ func (s *Service) serveCatalogVersion(payload []byte, reply func([]byte)) {
 		reply(nil)
 		return
 	}
-	reply(rpc.EncodeJSON(catalogVersions{Stored: s.getStoredVersion(), Published: s.GetCatalogVersion()}))
+	reply(rpc.EncodeJSON(catalogVersions{
+		Stored: s.getStoredVersion(), Published: s.GetCatalogVersion(), LeaseWaitMillis: s.getLoginLeaseWait().Milliseconds(),
+	}))
 }

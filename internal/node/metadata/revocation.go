@@ -34,12 +34,14 @@ func (s *Service) awaitAccessChange(committed commandReply, isRevocation, revoke
 // awaitNodes is the part of awaitAccessChange that any node can do.
 func (s *Service) awaitNodes(committed commandReply, isRevocation, revokesCertificates bool, deadline time.Duration, done func(unconfirmedError)) {
 	required := s.getReplyVersion(committed)
-	s.awaitPublication(required, s.GetCatalog().GetNodeIDs(), deadline, func(lagging, unreachable []ids.Node) {
+	s.awaitPublication(required, s.GetCatalog().GetNodeIDs(), deadline, 0, func(lagging, unreachable []ids.Node, leaseExpiry time.Duration) {
 		if isRevocation && s.Config.HasAuthentication {
 			lagging = append(lagging, slices.DeleteFunc(unreachable, func(id ids.Node) bool { return s.hasEndedLogins(id, required, revokesCertificates) })...)
 		}
 		slices.Sort(lagging)
 		switch {
+		case len(lagging) == 0 && isRevocation && leaseExpiry > s.Now():
+			s.Loop.After(leaseExpiry-s.Now(), func() { done("") })
 		case len(lagging) == 0:
 			done("")
 		case isRevocation:
@@ -51,7 +53,7 @@ func (s *Service) awaitNodes(committed commandReply, isRevocation, revokesCertif
 	})
 }
 
-// hasEndedLogins reports that the node is decommissioned, or that it has stopped and its next process will have the
+// hasEndedLogins reports that the node is decommissioned, so that its loginLease expires, or that it has stopped and its next process will have the
 // change at required. That process admits a certificate to a recovery before it has the change.
 func (s *Service) hasEndedLogins(id ids.Node, required replica.Version, revokesCertificates bool) bool {
 	catalog := s.GetCatalog()
@@ -61,7 +63,10 @@ func (s *Service) hasEndedLogins(id ids.Node, required replica.Version, revokesC
 }
 
 // awaitPublication asks nodes until each has published required or is unreachable by any route, or until deadline.
-func (s *Service) awaitPublication(required replica.Version, nodes []ids.Node, deadline time.Duration, done func(lagging, unreachable []ids.Node)) {
+// It raises leaseExpiry to the time from which no removed process holds a loginLease from a node that has answered.
+func (s *Service) awaitPublication(
+	required replica.Version, nodes []ids.Node, deadline, leaseExpiry time.Duration, done func(lagging, unreachable []ids.Node, leaseExpiry time.Duration),
+) {
 	var lagging, unreachable []ids.Node
 	openCount, payload := len(nodes), rpc.EncodeJSON(required)
 	for _, id := range nodes {
@@ -72,13 +77,16 @@ func (s *Service) awaitPublication(required replica.Version, nodes []ids.Node, d
 			} else if json.Unmarshal(result.Payload, &versions) != nil || versions.Published.IsBefore(required) {
 				lagging = append(lagging, id)
 			}
+			leaseExpiry = max(leaseExpiry, s.Now()+min(time.Duration(versions.LeaseWaitMillis)*time.Millisecond, maxLoginLeaseWait))
 			switch openCount--; {
 			case openCount > 0:
 			case len(lagging) == 0 || s.IsStopped() || s.Now() >= deadline:
-				done(lagging, unreachable)
+				done(lagging, unreachable, leaseExpiry)
 			default:
 				s.Loop.After(propagationRetryDelay, func() {
-					s.awaitPublication(required, lagging, deadline, func(lagging, later []ids.Node) { done(lagging, append(unreachable, later...)) })
+					s.awaitPublication(required, lagging, deadline, leaseExpiry, func(lagging, later []ids.Node, leaseExpiry time.Duration) {
+						done(lagging, append(unreachable, later...), leaseExpiry)
+					})
 				})
 			}
 		})
