@@ -137,8 +137,7 @@ func (s *Server) runGroupRequest(ctx context.Context, o *routedOperation, reques
 }
 
 // mayUseCachedBound is false on a node that may have missed a recovery, except that a previous partition without a
-// leader does not stop a current one that has one. The current one's leader then notices a recovery, unless it is a
-// participant with an old catalog too.
+// leader does not stop a current one that has one. The current one's leader then notices a recovery.
 func (s *Server) mayUseCachedBound(previous, current partition) bool {
 	hasLeader := func(p partition) bool {
 		return p.topic != nil && s.node.GetGroupView(p.getGroup()).Leader != ids.NoNode

@@ -33,6 +33,8 @@ type modelGroup struct {
 	catalog  modelCatalog
 	sequence uint64
 	now      time.Duration
+
+	mayPrecedeRecovery bool
 }
 
 func (g *modelGroup) Now() time.Duration                       { return g.now }
@@ -55,6 +57,7 @@ func (*modelGroup) GetPredecessorEndTime() int64               { return 0 }
 func (*modelGroup) ReserveProducerMemory(int) error            { return nil }
 func (*modelGroup) IsOwnerRevoked(uint64) bool                 { return false }
 func (*modelGroup) IsSameUser(uint64, string) bool             { return false }
+func (g *modelGroup) MayPrecedeRecovery() bool                 { return g.mayPrecedeRecovery }
 func (g *modelGroup) GetCatalogGeneration() uint64             { return g.catalog.generation }
 
 func (*modelGroup) GetCurrentOwner(stored uint64, _ int64) uint64 { return stored }
@@ -389,6 +392,28 @@ func TestAppendThatWaitsDuringARecoveryIsWrittenOnce(t *testing.T) {
 	}
 	_, err := sender.sendAppend(retried)
 	require.NoError(t, err)
+}
+
+func TestAppendThatWaitsForALeaderWithTheOldCatalogIsWrittenOnce(t *testing.T) {
+	m := newGrowthModel(t, newFakeCluster(t).GetCatalog().Topics["events"].Config, 2)
+	original, retried, sender := m.getCatalog(), &modelAppend{key: findKey(1, 0)}, m.senders[0]
+	m.addGroups(1)
+	sender.catalog = m.getCatalog()
+	leader := m.groups[sender.catalog.topic.Groups[0]]
+	sender.beforeAppend = func() {
+		m.recoverCatalog(original)
+		leader.catalog, leader.mayPrecedeRecovery = sender.catalog, true
+		m.senders[1].catalog = m.getCatalog()
+		isAccepted, err := m.senders[1].sendAppend(retried)
+		require.NoError(t, err)
+		require.True(t, isAccepted)
+	}
+	_, _ = sender.sendAppend(retried) // its own check excuses the partitions of a forgotten growth
+	var recordCount int64
+	for _, g := range m.groups {
+		recordCount += g.GetState().NextOffset
+	}
+	require.EqualValues(t, 1, recordCount)
 }
 
 func TestRepeatedAttemptWithoutPreviousPartitionsHasNoBoundGeneration(t *testing.T) {

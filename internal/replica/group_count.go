@@ -60,9 +60,14 @@ func (r *Replica) isStaleGroupCount(groupCount int) bool {
 }
 
 // isStaleMapping is isStaleGroupCount for an append, which is also refused if it relies on a bound from before a
-// recovery: the previous group may have taken its key again.
+// recovery: the previous group may have taken its key again. That includes a recovery which the catalog does not show yet.
 func (r *Replica) isStaleMapping(named *NamedProducer) bool {
-	return r.isStaleGroupCount(named.GroupCount) || named.BoundGeneration != nil && *named.BoundGeneration < r.host.GetCatalogGeneration()
+	if bound := named.BoundGeneration; bound != nil {
+		if generation := r.host.GetCatalogGeneration(); *bound < generation || *bound == generation && r.host.MayPrecedeRecovery() {
+			return true
+		}
+	}
+	return r.isStaleGroupCount(named.GroupCount)
 }
 
 // mayGroupCountBeForgotten reports that neither a recovered catalog nor the log has groupCount in this generation. A

@@ -25,6 +25,8 @@ type Host interface {
 	GetAppendTime() time.Time
 	// GetCatalogGeneration returns Version.Generation of the node's catalog.
 	GetCatalogGeneration() uint64
+	// MayPrecedeRecovery reports that the node takes part in a recovery of the metadata group which that catalog lacks.
+	MayPrecedeRecovery() bool
 	// GetTopicGroupCount returns the number of groups of the replica's topic in that catalog, or 0 if it is unknown.
 	GetTopicGroupCount() int
 	// HasRetainedGroups reports whether that topic has count.Number groups from count.Generation or earlier.

@@ -36,6 +36,7 @@ func (h *testHost) CanFillDisk() bool                          { return true }
 func (h *testHost) GetElectionPriority() raft.ElectionPriority { return raft.NormalPriority }
 func (h *testHost) GetEpoch() uint64                           { return 1 }
 func (h *testHost) GetQuiescenceKey() uint64                   { return 0 }
+func (h *testHost) MayPrecedeRecovery() bool                   { return false }
 func (h *testHost) GetCatalogGeneration() uint64               { return h.generation }
 func (h *testHost) GetTopicGroupCount() int                    { return h.topicGroupCount }
 func (h *testHost) HasRetainedGroups(Version) bool             { return h.hasRetainedGroups }

@@ -11,6 +11,8 @@ If the leader of the key's other partition has the old catalog too, it stores th
 
 **Cost.** A failed recovery stays prepared. During later outages of the metadata group, that node's named appends by key to a grown topic need the previous partitions too.
 
-**Left.** An append that has passed the sender's check before the recovery, and then waits for a leader that keeps the old catalog until after the retry, is not covered.
+**The leader's side.** That first fix missed an append that had passed the sender's check before the recovery, and then waited for a leader that kept the old catalog until after the retry. The model stored it twice.
+A leader in the same state now refuses an append whose bound is from its own catalog's generation, and the sender repeats it. Waiting for the lineage alone would miss a participant that is cut off between its preparation and the commit.
+Those appends therefore pause during a recovery. After a failed one, they also pause at its participants during later outages of the metadata group, until a recovery succeeds.
 
-**Tests.** `TestParticipantsWithTheOldCatalogWriteARetryOnce`, `TestFailedMetadataRecoveryFencesNoNode`.
+**Tests.** `TestAppendThatWaitsForALeaderWithTheOldCatalogIsWrittenOnce`, `TestParticipantsWithTheOldCatalogWriteARetryOnce`, `TestFailedMetadataRecoveryFencesNoNode`.

@@ -84,4 +84,5 @@ func (*groupHost) GetQuiescenceKey() uint64                   { return 0 }
 func (*groupHost) ReserveTableMemory(*group.Group, int) error { return nil }
 func (*groupHost) GetElectionPriority() raft.ElectionPriority { return raft.NormalPriority }
 func (*groupHost) GetCatalog() *controller.Catalog            { return controller.NewCatalog() }
+func (*groupHost) MayPrecedeRecovery() bool                   { return false }
 func (*groupHost) GetCatalogVersion() replica.Version         { return replica.Version{} }

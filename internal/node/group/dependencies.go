@@ -88,4 +88,5 @@ type Health interface {
 type Metadata interface {
 	GetCatalog() *controller.Catalog
 	GetCatalogVersion() replica.Version
+	MayPrecedeRecovery() bool
 }

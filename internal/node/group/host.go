@@ -95,6 +95,9 @@ func (g *Group) CanFillDisk() bool { return g.ID != ids.MetadataGroup }
 
 func (g *Group) GetCatalogGeneration() uint64 { return g.table.Metadata.GetCatalogVersion().Generation }
 
+// MayPrecedeRecovery implements replica.Host.
+func (g *Group) MayPrecedeRecovery() bool { return g.table.Metadata.MayPrecedeRecovery() }
+
 // GetTopicGroupCount implements replica.Host.
 func (g *Group) GetTopicGroupCount() int {
 	if g.Placement != nil {
