@@ -105,6 +105,9 @@ type Topic struct {
 	PublicationGroup ids.Group `json:"publication_group,omitzero"`
 	// FirstPublicationGroup is set by an undeletion if no other topic has had the name since; see GetFirstPublicationGroup.
 	FirstPublicationGroup ids.Group `json:"first_publication_group,omitzero"`
+	// MayHaveForgottenSuccessor is set by an undeletion after a recovery of the metadata group, which may have lost another
+	// topic of that name. It lasts until an undeletion advances GetFirstPublicationGroup.
+	MayHaveForgottenSuccessor bool `json:"may_have_forgotten_successor,omitzero"`
 	// PreviousTerm is a term of an earlier topic of this name, which the groups of an undeleted or restored one must exceed.
 	PreviousTerm uint64 `json:"previous_term,omitzero"`
 	// Generations holds raft.GetGeneration of the groups that were recovered at version.Cluster4. It is only read.

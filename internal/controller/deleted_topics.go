@@ -38,6 +38,8 @@ type TopicDeletion struct {
 	IsClockUnconfirmed bool `json:"is_clock_unconfirmed,omitzero"`
 	// HasSuccessor means that another topic has had the name since, and has been deleted too.
 	HasSuccessor bool `json:"has_successor,omitzero"`
+	// PrecedesRecovery means that a recovery of the metadata group has raised Generation.
+	PrecedesRecovery bool `json:"precedes_recovery,omitzero"`
 }
 
 // DeletedTopic selects among the hidden topics that had Name, for an undeletion or a purge.
@@ -194,6 +196,7 @@ func planPurgeDelays(catalog *Catalog, view View) (records []batch.Record) {
 		if deletion := *topic.Deletion; !view.IsClockUnconfirmed && (deletion.Generation < view.Generation || deletion.IsClockUnconfirmed) {
 			delayed := *topic
 			deletion.PurgeMillis += max(0, view.TimeMillis-deletion.DeletedMillis)
+			deletion.PrecedesRecovery = deletion.PrecedesRecovery || deletion.Generation < view.Generation
 			deletion.Generation, deletion.IsClockUnconfirmed, delayed.Deletion = view.Generation, false, &deletion
 			records = append(records, newTopicRecord(&delayed))
 		}

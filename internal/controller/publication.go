@@ -43,11 +43,13 @@ func markPublication(catalog *Catalog, view View, hidden, topic *Topic) (records
 		exceededTerm = hidden.Deletion.Term
 	}
 	skipped := catalog.getSkippedRange(view.Generation)
-	topic.FirstPublicationGroup = 0
+	deletion := hidden.Deletion
+	isRecovered := deletion != nil && (deletion.PrecedesRecovery || deletion.Generation < view.Generation)
+	topic.FirstPublicationGroup, topic.MayHaveForgottenSuccessor = 0, isRecovered
 	if term := catalog.GetReleasedTerm(topic.Name); term > exceededTerm { // another topic has had the name meanwhile
 		topic.PreviousTerm = term
-	} else if hidden.Deletion != nil && !hidden.Deletion.HasSuccessor && skipped.Start == skipped.End { // a recovery may forget one
-		topic.FirstPublicationGroup = hidden.GetFirstPublicationGroup()
+	} else if deletion != nil && !deletion.HasSuccessor && !isRecovered {
+		topic.FirstPublicationGroup, topic.MayHaveForgottenSuccessor = hidden.GetFirstPublicationGroup(), hidden.MayHaveForgottenSuccessor
 	}
 	if topic.PublicationGroup = skipped.End; skipped.Start < skipped.End {
 		records = append(records, newSkippedRecord(skipped))

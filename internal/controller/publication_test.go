@@ -79,3 +79,17 @@ func TestWholeRestoreKeepsWhatATopicHasInherited(t *testing.T) {
 	require.EqualValues(t, 10, catalog.GetInheritedEnd(saved.Groups[0]))
 	require.EqualValues(t, 2, catalog.GetCurrentOwner(saved.Groups[0], 1, 9))
 }
+
+func TestRestartedPurgeTimeDoesNotHideARecoveryFromTheUndeletion(t *testing.T) {
+	m := newModel(t, 1, 1, 1)
+	m.createTopic("events", 1, 3)
+	m.deleteUndoably("events")
+	view := m.getView()
+	view.Generation = 1
+	m.apply(planPurgeDelays(m.catalog, view))
+	records, refusal := Plan(m.catalog, view, Command{UndeleteTopic: &DeletedTopic{Name: "events"}})
+	require.Nil(t, refusal)
+	m.apply(records)
+	require.True(t, m.catalog.Topics["events"].MayHaveForgottenSuccessor)
+	require.Zero(t, m.catalog.Topics["events"].FirstPublicationGroup)
+}

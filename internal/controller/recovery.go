@@ -72,5 +72,6 @@ func (t *Topic) omitGenerations() *Topic {
 	}
 	topic := *t
 	topic.Generations, topic.PublicationGroup, topic.FirstPublicationGroup, topic.PreviousTerm = nil, 0, 0, 0
+	topic.MayHaveForgottenSuccessor = false
 	return &topic
 }

@@ -20,6 +20,8 @@ import (
 // fakeNode is node 1 of three. It keeps logs in memory, leads every group unless told otherwise, and lets a
 // test decide the outcome and the time of each append.
 type fakeNode struct {
+	metadataGeneration atomic.Uint64 // by which commands are planned
+
 	catalog              atomic.Pointer[controller.Catalog]
 	catalogEnd           atomic.Int64
 	clockError           atomic.Int64 // of this process, against the cluster
@@ -171,7 +173,7 @@ func (n *fakeNode) WatchTopology() (uint64, <-chan struct{}) {
 func (n *fakeNode) Execute(command controller.Command, _ time.Duration, done func(error)) {
 	view := controller.View{
 		GetDowntime: func(ids.Node) time.Duration { return 0 }, GetGroup: n.GetGroupView, NewRandom: rand.Uint64,
-		TimeMillis: n.GetLatestClusterTime().UnixMilli(),
+		TimeMillis: n.GetLatestClusterTime().UnixMilli(), Generation: n.metadataGeneration.Load(),
 	}
 	start := n.GetCommandVersion()
 	if refusal := cmp.Or(command.Connection.CheckCommand(n.GetCatalog(), start, &command), n.GetCatalog().CheckVersion(start, &command)); refusal != nil {

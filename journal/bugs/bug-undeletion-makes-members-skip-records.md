@@ -20,7 +20,7 @@ The term still counts, for a deletion by release 0.5.0.
 **Cost.** Two optional fields in the catalog and one tagged field, all of which release 0.5.0 ignores. A deletion rewrites each earlier deleted topic of its name once.
 
 **Left.** The mark of an OffsetFetch is stored only with the group's next state. A member that was assigned before the deletion, asks for its offsets during it, and then changes its coordinator, stays and resets.
-A member is still removed if the metadata group was recovered, or the released term rose for another reason, between deletion and undeletion.
+A member is still removed if the metadata group was recovered, or the released term rose for another reason, between deletion and undeletion. After a recovery, it now [gets fallback offsets](bug-undeletion-after-a-recovery-skips-records.md).
 
 **Tests.** `TestUndeletionRemovesOnlyAMemberThatMayLackItsOffsets`, `TestSecondUndeletionDoesNotHideASuccessorFromItsMember`.
 

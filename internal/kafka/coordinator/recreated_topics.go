@@ -8,6 +8,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"pacelog/internal/batch"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 )
@@ -24,8 +25,36 @@ func (g *group) removeMemberOfDeletedTopic(memberID string) {
 		return
 	}
 	if m := g.members[memberID]; m != nil && !g.checkHeldTopics(m) {
+		g.writeUndeletionFallbacks(m)
 		g.deleteMember(m)
 		g.rebalance(time.Now())
+	}
+}
+
+// writeUndeletionFallbacks precedes the removal of m. If that is only because a recovery may have forgotten a successor, m
+// probably loses valid positions, and could reset to the log end. Its partitions without a commit then get fallback offsets.
+func (g *group) writeUndeletionFallbacks(m *member) {
+	catalog, heldTopics := g.partition.node.GetCatalog(), g.listHeldTopics(m)
+	if !slices.ContainsFunc(heldTopics, func(held kmsg.ConsumerMemberAssignmentTopic) bool {
+		topic := catalog.Topics[held.Topic]
+		return topic != nil && topic.MayHaveForgottenSuccessor && topic.GetFirstPublicationGroup() >= m.checkedGroupEnd
+	}) {
+		return
+	}
+	var records []batch.Record
+	for _, held := range heldTopics {
+		for _, partition := range held.Partitions {
+			key := topicPartition{held.Topic, partition}
+			fallback, stored := committedOffset{leaderEpoch: -1, logGroup: findLogGroup(catalog, key)}, g.offsets.getOffset(key)
+			isCommitted := stored.logGroup == fallback.logGroup && stored.offset >= 0 || g.unstableCounts[key] > 0
+			if fallback.logGroup != 0 && !isCommitted && g.hasRoom(countOffsetBytes(key, fallback)) {
+				g.setOffset(key, fallback, 0) // at once, so that it is served even if the write fails
+				records = append(records, encodeOffset(g.id, key, fallback))
+			}
+		}
+	}
+	if len(records) > 0 {
+		g.write(records, func(int16) {})
 	}
 }
 

@@ -10,14 +10,14 @@ import (
 	"pacelog/internal/node"
 )
 
-// raiseRestoredOffsets moves the offsets that come from a backup up to their log starts. A backup captures offsets before
-// records, so retention may have passed one whose consumer never lagged. That consumer would reset to the log end.
+// raiseRestoredOffsets moves fallback offsets, and those that come from a backup, up to their log starts. A backup captures
+// offsets before records, so retention may have passed one whose consumer never lagged. That consumer would reset to the log end.
 func (c *Coordinator) raiseRestoredOffsets(ctx context.Context, catalog *controller.Catalog, offsets map[topicPartition]committedOffset) int16 {
 	restore := catalog.Restore
 	var keys []topicPartition
 	var groups []ids.Group
 	for key, committed := range offsets {
-		if restore.HasGroup(committed.logGroup) && committed.offset >= 0 && restore.HasTime(committed.commitMillis) {
+		if committed.offset >= 0 && (committed.isFallback() || restore.HasGroup(committed.logGroup) && restore.HasTime(committed.commitMillis)) {
 			keys, groups = append(keys, key), append(groups, committed.logGroup)
 		}
 	}
