@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -115,4 +116,18 @@ func TestDecommissionedNodeThatLeadsAnAbandonedGroupAdmitsNoRevokedUser(t *testi
 		err = errors.New("the node still admits the user")
 	}
 	expectedtest.RequireFailure(t, err, "still admits")
+}
+
+func TestReplacedNodeThatRunsCutOffAdmitsNoRevokedUser(t *testing.T) {
+	t.Parallel()
+	s := newAuthenticatedScenario(t)
+	leader, replaced, _ := s.getMetadataRoles()
+	s.isBlocked = func(a, b *testMember) bool { return a == replaced || b == replaced }
+	replacement := &testMember{cluster: s.testCluster, id: replaced.id, fs: memfs.New(1)}
+	s.members[slices.Index(s.members, replaced)] = replacement
+	s.start(replacement)
+	s.waitUntil("the replacement admits logins", replacement.admitsOperator)
+	require.True(t, replaced.admitsOperator(), "its lease is still valid")
+	leader.executeCommand(t, operatorRevocation)
+	require.False(t, replaced.admitsOperator())
 }

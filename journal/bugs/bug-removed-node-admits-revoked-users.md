@@ -31,5 +31,8 @@ A removed node is in no group, so its side of a partition has a leader only thro
 **Open.** A removed node that still leads a group renews its own lease. That needs a `group recover` that abandons its majority, or the deletion of its topic. It sees the same disk and the same silence as the holder of a healthy
 partition with one replica whose peers are down, which must keep serving. The admin certificate keeps the status and the recovery, for the reason in the earlier attempt.
 
-**Tests.** `TestDecommissionedNodeThatRunsCutOffAdmitsNoRevokedUser`, `TestDecommissionedNodeGetsNoLoginLease`, `TestOneHealthyGroupKeepsLoginsWithoutTheMetadataGroup`, `TestLoginsSurviveTheLossOfTheMetadataLeaderAndReturnWithAMajority`.
+**Tests.** `TestDecommissionedNodeThatRunsCutOffAdmitsNoRevokedUser`, `TestReplacedNodeThatRunsCutOffAdmitsNoRevokedUser`, `TestDecommissionedNodeGetsNoLoginLease`, `TestOneHealthyGroupKeepsLoginsWithoutTheMetadataGroup`, `TestLoginsSurviveTheLossOfTheMetadataLeaderAndReturnWithAMajority`.
 `TestDecommissionedNodeThatLeadsAnAbandonedGroupAdmitsNoRevokedUser` is the expected failure.
+
+On four processes with dropped packets, the revoked user got local reads from the decommissioned node before the fix, and 503 after it. The revocation took 6.2 s instead of 0.06 s.
+With two of the three remaining nodes killed, all 142 appends to a partition with one replica succeeded, over 15 s.
