@@ -158,12 +158,12 @@ func buildSmallBatch() batch.Batch {
 	return batch.Build([]batch.Record{{Timestamp: time.Now().UnixMilli(), Value: make([]byte, 100)}})
 }
 
-// buildFirstBatch returns a small batch with sequence 0.
-func (p producer) buildFirstBatch() batch.Batch {
+// buildBatch returns a batch of one small record.
+func (p producer) buildBatch(sequence uint32) batch.Batch {
 	data := buildSmallBatch()
 	binary.BigEndian.PutUint64(data[producerPosition:], uint64(p.id))
 	binary.BigEndian.PutUint16(data[producerPosition+8:], uint16(p.epoch))
-	binary.BigEndian.PutUint32(data[producerPosition+10:], 0)
+	binary.BigEndian.PutUint32(data[producerPosition+10:], sequence)
 	if p.transactionalID != nil {
 		data[attributesPosition+1] |= transactionalFlag
 	}

@@ -28,6 +28,7 @@ var limits = []limit{
 	{"partitions", getConstant(controller.MaxMeanReplicasPerNode), preparePartitions},
 	{"topics", getConstant(controller.MaxMeanReplicasPerNode), prepareTopics},
 	{"producers", getConstant(441_000), prepareProducers},
+	{"active-producers", getConstant(220_000), prepareActiveProducers},
 	{"transactional-ids", getScaled(290_000), prepareTransactionalIDs},
 	{"transaction-partitions", getConstant(16_384), prepareTransactionPartitions},
 	{"open-transactions", getConstant(4096), prepareOpenTransactions},

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,7 +15,7 @@ func prepareProducers(ctx context.Context, s *step) (workload, error) {
 		if err != nil {
 			return err
 		}
-		return s.kafka.appendBatch(ctx, workloadTopic, p.buildFirstBatch(), nil, int32(index%partitionCount))
+		return s.kafka.appendBatch(ctx, workloadTopic, p.buildBatch(0), nil, int32(index%partitionCount))
 	}
 	return workload{
 		build: func(ctx context.Context) {
@@ -22,6 +23,40 @@ func prepareProducers(ctx context.Context, s *step) (workload, error) {
 		},
 		sustain: func(ctx context.Context) {
 			s.sustainInParallel(ctx, 100, 50*time.Millisecond, func(index int) error { return addProducer(ctx, index) })
+		},
+	}, s.createTopic(ctx, workloadTopic, partitionCount)
+}
+
+// prepareActiveProducers counts a producer once for each of its 140 partitions. All of them keep appending, 20,000
+// times a second in all, and in turn, so that past the limit each append finds its producer evicted.
+func prepareActiveProducers(ctx context.Context, s *step) (workload, error) {
+	const partitionCount, partitionsPerRequest = 140, 10
+	producers, sequences := make([]producer, s.amount/partitionCount+1), make([]atomic.Uint32, s.amount/partitionsPerRequest+1)
+	for index := range producers {
+		var err error
+		if producers[index], err = s.kafka.initProducer(ctx, nil); err != nil {
+			return workload{}, err
+		}
+	}
+	appendNext := func(ctx context.Context, first int) error {
+		partitions, sequence := make([]int32, partitionsPerRequest), &sequences[first/partitionsPerRequest]
+		for index := range partitions {
+			partitions[index] = int32((first + index) % partitionCount)
+		}
+		err := s.kafka.appendBatch(ctx, workloadTopic, producers[first/partitionCount].buildBatch(sequence.Load()), nil, partitions...)
+		if err == nil {
+			sequence.Add(1)
+		}
+		return err
+	}
+	return workload{
+		build: func(ctx context.Context) {
+			s.buildInParallel(ctx, 50, partitionsPerRequest, func(first, _ int) error { return appendNext(ctx, first) })
+		},
+		sustain: func(ctx context.Context) {
+			s.sustainInParallel(ctx, 100, 50*time.Millisecond, func(index int) error {
+				return appendNext(ctx, s.getReachedIndex(index*partitionsPerRequest)/partitionsPerRequest*partitionsPerRequest)
+			})
 		},
 	}, s.createTopic(ctx, workloadTopic, partitionCount)
 }

@@ -44,7 +44,7 @@ func (s *step) openTransaction(ctx context.Context, index int, partitions ...int
 			}
 		}
 	}
-	data := p.buildFirstBatch()
+	data := p.buildBatch(0)
 	// Like a real producer, it repeats only the failed partitions, for as long as each attempt completes some.
 	for {
 		failed, err := s.kafka.appendToPartitions(ctx, workloadTopic, data, p.transactionalID, partitions)
