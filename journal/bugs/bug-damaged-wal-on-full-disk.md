@@ -12,6 +12,9 @@ a running node can learn from its groups that they do not need it.
 held by the file `spare-space`, which a start creates if eight times its size is free (`node/datadir/spare_space.go`). Without that file, the process
 closes its listeners and repeats the start whenever space is freed (`server/space_wait.go`). An empty directory still refuses to start on a full disk.
 
+A model that had not written that fix showed that a full secondary still ended the start, because the incarnation needs a directory there too. Each secondary now has a spare file of
+256 KiB, and any lack of space while a member opens its incarnation leads to the wait. A start that cannot store the identity removes its WAL, or each attempt would leave one.
+
 | Rejected option | Why |
 |---|---|
 | Taking the oldest files of the damaged WAL | They are released, but a recovery reads them when a base or a secondary is lost |
@@ -20,4 +23,5 @@ closes its listeners and repeats the start whenever space is freed (`server/spac
 
 **Cost.** 20 MiB per node. A used spare file returns only at the next start.
 
-**Tests.** `TestNodeWithADamagedWALStartsOnAFullDisk`, `TestStartWithoutTheSpareFileCanBeRepeatedOnceThereIsSpace`.
+**Tests.** `TestNodeWithADamagedWALStartsOnAFullDisk`, `TestStartWithoutTheSpareFileCanBeRepeatedOnceThereIsSpace`, `TestNewIncarnationTakesTheSpareSpaceOfAFullSecondary`,
+`TestStartsThatLackSpaceForAnIdentityLeaveNoIncarnation`.

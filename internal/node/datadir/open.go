@@ -99,7 +99,7 @@ func (d *Directory) RecoverDataDirectory(createMarker func(directory string) err
 	for attemptCount, shouldRead := 1, true; shouldRead; attemptCount++ {
 		isOpen, damage, err := d.openIncarnation(replayWAL)
 		if isOpen || err != nil {
-			return err
+			return classifyStartError(err, d.identity.Cluster != 0) // a secondary may still lack the incarnation's directory
 		}
 		shouldRead = damage != nil && attemptCount < 2
 		if damage != nil && d.Config.WaitBeforeReread != nil {
@@ -110,15 +110,20 @@ func (d *Directory) RecoverDataDirectory(createMarker func(directory string) err
 	}
 	isReplacement := d.identity.ResetCause != ""
 	err := d.startIncarnation(createMarker, isReplacement)
-	if isReplacement && vfs.IsOutOfSpace(err) {
+	if err == nil {
+		if err = replayWAL(); errors.Is(err, vfs.ErrDamaged) {
+			err = replayWAL() // damage needs two reads, also in the WAL that was just created
+		}
+	}
+	return classifyStartError(err, isReplacement)
+}
+
+// classifyStartError lets a directory that hasData wait for space.
+func classifyStartError(err error, hasData bool) error {
+	if hasData && vfs.IsOutOfSpace(err) {
 		return fmt.Errorf("%w: %w", ErrNoSpaceForWAL, err)
-	} else if err != nil {
-		return err
 	}
-	if err := replayWAL(); !errors.Is(err, vfs.ErrDamaged) {
-		return err
-	}
-	return replayWAL() // damage needs two reads, also in the WAL that was just created
+	return err
 }
 
 // startIncarnation creates the first incarnation, or with isReplacement quarantines the current one.
@@ -251,5 +256,12 @@ func (d *Directory) createIncarnation(createMarker func(directory string) error,
 	if err := createMarker(directory); err != nil {
 		return err
 	}
-	return d.writeIdentity(d.identity)
+	err := d.writeIdentity(d.identity)
+	if vfs.IsOutOfSpace(err) {
+		// With a copy of the identity, the directory would count as quarantined, and the next attempt would need another.
+		if stored, readErr := d.ReadIdentity(d.Config.DataDirectory); IsMissingOrDamaged(readErr) || readErr == nil && stored.Incarnation != d.identity.Incarnation {
+			_ = d.removeTree(directory)
+		}
+	}
+	return err
 }
