@@ -53,6 +53,9 @@ func (s *server) isVoterOfManyGroups() bool {
 
 func TestWipedServerActivatesABoundedNumberOfItsPeersReplicas(t *testing.T) {
 	t.Parallel()
+	if testing.Short() {
+		t.Skip("replaces 4,000 replicas")
+	}
 	runWithManyIdleGroups(t, func(c *cluster) {
 		survivor, wiped := c.servers[0], c.servers[2]
 		wiped.kill()
