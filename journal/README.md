@@ -88,6 +88,7 @@ An entry describes the code of its time; [the manual](../README.md#documentation
 - [active-set](active-set.md): Idle replicas leave the tick, and digests replace their heartbeats.
 - [aged-syncs](aged-syncs.md): Thousands of quiet replicas that are due for a sync at once.
 - [many-busy-groups](many-busy-groups.md): Why appends to thousands of groups filled the WAL for good, and what their syncs cost.
+- [limits-benchmark](limits-benchmark.md): Each documented limit at a tenth, at its value and past it, with a restart under load.
 - [idle-cost](idle-cost.md): The CPU time of an idle node.
 - [memory-limit](memory-limit.md): The default limit follows the machine, and connections have a budget.
 - [garbage-collector](garbage-collector.md): The space for garbage follows the cost of collecting it.

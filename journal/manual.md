@@ -22,3 +22,17 @@ No command failed as documented, but steps were missing: `cluster init` for the 
 | 200 MB/s | [Large batches](batch-copies.md) reach 66 to 104 MB/s per core, but JSON that the leader does not encode only 33 to 42 |
 | A disk of five times the received bytes | Above a fifth, the flush is [deferred](deferred-flush.md). Near a quarter, [a catch-up is slow](catch-up-attribution.md) |
 | JSON is written about once; at most 40% of overhead on links | [1,700 disk bytes per append of 1 KB with three or five replicas, and 2,750 peer bytes for random values](figures-0.3.0.md). At 500 appends/s per node, JSON was written 1.4 times |
+
+## Contradictions
+
+A model that had not written the manual of 0.5.0 listed 14 pairs of statements that disagreed. The stronger one was made true where the product could keep it.
+
+| Subject | Resolution |
+|---|---|
+| A full leader serves backups | Fixed: [it passes on its peers' producer files](bugs/bug-full-leader-keeps-gap.md) |
+| A deleted topic's name is free at once | Fixed for a node that is merely down: [the deletion asks the voters](bugs/bug-deleted-name-stays-reserved.md). A partition without its majority may still acknowledge appends, so it reserves the name |
+| A revocation succeeds only once no node admits the user | Narrowed by [a lease](bugs/bug-removed-node-admits-revoked-users.md). The remaining exceptions are known issues |
+| A local read needs no leader | It needs one contact since the start, or a restored disk would answer with records that it has lost |
+| An unverifiable retry is never acknowledged | True. The sequence number of Java or librdkafka verifies a retry whose records were removed |
+| The conditions of `/readyz`, the `user` label, the right for `/v1/admin/version`, the 4,096 producers in memory | The shorter text was incomplete |
+| The heap's growth, the WAL's length, throttling, the fleet's figures, the test of each known issue | The outdated statement was removed |

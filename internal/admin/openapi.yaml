@@ -1339,6 +1339,8 @@ components:
           oneOf:
             - type: boolean
             - type: "null"
+        may_have_forgotten_successor:
+          type: boolean
         name:
           type: string
         overrides:
@@ -1408,6 +1410,8 @@ components:
         has_successor:
           type: boolean
         is_clock_unconfirmed:
+          type: boolean
+        precedes_recovery:
           type: boolean
         purge_ms:
           type: integer
@@ -1958,7 +1962,7 @@ components:
       scheme: bearer
       type: http
 info:
-  description: Any node answers for the whole cluster. A path with a topic needs the admin right on that topic; every other needs it on the empty prefix. Unknown fields are refused.
+  description: Any node answers for the whole cluster. A path with a topic needs the admin right on that topic; every other, except /v1/admin/version, needs it on the empty prefix. Unknown fields are refused.
   title: pacelog admin API
   version: "1"
 openapi: 3.1.0

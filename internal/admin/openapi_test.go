@@ -188,7 +188,8 @@ func buildOpenAPI(t *testing.T) object {
 	return object{
 		"openapi": "3.1.0",
 		"info": object{"title": "pacelog admin API", "version": "1", "description": "Any node answers for the whole cluster. " +
-			"A path with a topic needs the admin right on that topic; every other needs it on the empty prefix. Unknown fields are refused."},
+			"A path with a topic needs the admin right on that topic; every other, except /v1/admin/version, needs it on the empty prefix. " +
+			"Unknown fields are refused."},
 		"security": []object{{"basic": []string{}}, {"bearer": []string{}}, {"adminCertificate": []string{}}, {}},
 		"paths":    paths,
 		"components": object{

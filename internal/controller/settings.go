@@ -52,7 +52,7 @@ var clusterOptions = []option[Settings]{
 	},
 	{
 		"producers.max.per.group", TypeInt, "100000",
-		"Producers that one partition keeps in memory, at most 4,096; the rest are on disk.",
+		"Producers that one partition keeps in memory; the rest are on disk. A value above 4,096 acts as 4,096.",
 		func(s *Settings, value string) error { return parseInteger(&s.MaxProducersPerGroup, value, 1, 200_000) },
 	},
 	{

@@ -248,7 +248,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Succeeds when the node has joined, all its replicas are in step, and no group counts on a replica that it has lost
+      summary: Succeeds when the node has joined, admits logins if it has TLS, all its replicas are in step, and no group counts on a replica that it has lost
       security: []
       responses:
         "200": {$ref: "#/components/responses/Status"}
@@ -333,7 +333,8 @@ components:
       in: query
       description: >-
         A linearizable read reflects every acknowledged append. A local read is answered by this node's replica, or
-        by another node's if it has none; it needs no leader and may be stale.
+        by another node's if it has none; it may be stale, and needs no leader once one has reached the replica since
+        its start.
       schema: {enum: [linearizable, local], default: linearizable}
     isolation:
       name: isolation
