@@ -9,4 +9,4 @@ KafkaJS, aiokafka and librdkafka pass. Nothing acknowledged is lost.
 
 **Fix.** None. The other nodes see only that FindCoordinator, which they answer correctly. The proxy was not tried. The manual names the limit.
 
-**Test.** None.
+**Test.** The expected failure `TestKafkaPythonCommitsAfterItsCoordinatorHasStopped`.

@@ -19,5 +19,6 @@ Key indexes are shared by topic, not by user, because an index serves all users 
 
 **Cost.** A tail notices the overdraft within 10 s, so other users get at most 512 more tails in that time at 512 MiB. Key indexes can take twice their limit until the larger ones have yielded, usually within 2 s.
 A request that does not wait pays nothing. The limits on connections, on fetch sessions and on the keys of open transactions are still not shared.
+A consumer without a session only sends larger requests. `TestOneUserCannotHoldAllConnections` is an expected failure: a connection's user is unknown when it is accepted.
 
 **Tests.** `TestOneUserCannotHoldAllTails`, `TestIdleBytesConvergeToEqualShares`, `TestOwnersTakeTurnsWhileTheyWait`, `TestOneUserCannotHoldAllPositionsInTheQueueForMemory`, `TestOneTopicCannotHoldAllMemoryForKeys`.
