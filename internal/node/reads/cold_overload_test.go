@@ -51,28 +51,47 @@ type workingDisk struct{}
 
 func (workingDisk) GetDiskProblem() string { return "" }
 
+// newSlowStores returns a replica with batchCount batches, each of which fills a chunk.
+func newSlowStores(t *testing.T, batchCount int64, jobTime time.Duration) (*componenttest.Fixture, *slowStores, *group.Group) {
+	f := componenttest.NewFixture(t)
+	var batches []segment.Batch
+	for offset := range batchCount {
+		data := batch.Build([]batch.Record{{Value: make([]byte, coldChunkBytes*9/10)}})
+		data.SetPosition(offset, 1)
+		batches = append(batches, segment.Batch{Data: data})
+	}
+	options := f.Context.Limits.Segments
+	store, _, err := segment.Open(memfs.New(1), "/store", options)
+	require.NoError(t, err)
+	_, err = store.WriteAndSync(options.EncodeBlocks(batches, false))
+	require.NoError(t, err)
+	g := f.AddReplicaWithGap(int(batchCount))
+	g.RefreshGaps(store.GetCoverage())
+	var service Service
+	stores := &slowStores{repairedStores: repairedStores{current: store}, service: &service, jobTime: jobTime}
+	service.Init(f.Context, Dependencies{Stores: stores, Health: workingDisk{}})
+	return f, stores, g
+}
+
+func TestReadOnACongestedDiskReturnsItsFirstChunk(t *testing.T) {
+	const batchCount, jobTime = 3, maxContinuedReadAge * 3 / 4
+	f, stores, g := newSlowStores(t, batchCount, jobTime)
+	f.Context.Limits.ColdReadBytes = 1 << 30
+	read := stores.service.startColdRead(g, segment.Range{End: batchCount}, batchCount*coldChunkBytes)
+	for range 20 {
+		f.RunFor(maxContinuedReadAge / 20) // which also updates the cached time
+	}
+	require.True(t, read.isDone)
+	require.EqualValues(t, 1, read.nextOffset)
+}
+
 func TestOverloadedDiskReadsOnlyForRequestsThatItCanAnswer(t *testing.T) {
 	const batchCount, readerCount, limitBytes = 3, 60, 3 * coldChunkBytes
 	for name, coldReadBytes := range map[string]int{"in the scheduler": 1 << 30, "in the queue for memory": 2 * coldChunkBytes} {
 		t.Run(name, func(t *testing.T) {
-			f := componenttest.NewFixture(t)
+			f, stores, g := newSlowStores(t, batchCount, time.Second)
 			f.Context.Limits.ColdReadBytes = coldReadBytes
-			var batches []segment.Batch
-			for offset := range int64(batchCount) {
-				data := batch.Build([]batch.Record{{Value: make([]byte, coldChunkBytes*9/10)}})
-				data.SetPosition(offset, 1)
-				batches = append(batches, segment.Batch{Data: data})
-			}
-			options := f.Context.Limits.Segments
-			store, _, err := segment.Open(memfs.New(1), "/store", options)
-			require.NoError(t, err)
-			_, err = store.WriteAndSync(options.EncodeBlocks(batches, false))
-			require.NoError(t, err)
-			g := f.AddReplicaWithGap(batchCount)
-			g.RefreshGaps(store.GetCoverage())
-			var service Service
-			stores := &slowStores{repairedStores: repairedStores{current: store}, service: &service, jobTime: time.Second}
-			service.Init(f.Context, Dependencies{Stores: stores, Health: workingDisk{}})
+			service := stores.service
 
 			isStopping, servedCount := false, 0
 			var startRead func()
@@ -83,7 +102,7 @@ func TestOverloadedDiskReadsOnlyForRequestsThatItCanAnswer(t *testing.T) {
 						service.Loop.After(100*time.Millisecond, startRead)
 					}
 				}
-				read := &pendingRead{service: &service, request: request, parts: []readPart{{group: g}}}
+				read := &pendingRead{service: service, request: request, parts: []readPart{{group: g}}}
 				read.readColdPart(g, &request.Groups[0], coldLimits{clientBytes: limitBytes, readBytes: limitBytes, isFirst: true})
 			}
 			runFor := func(duration time.Duration) {

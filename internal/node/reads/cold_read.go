@@ -23,7 +23,7 @@ const (
 	// Under overload, the oldest read in a queue is always about to time out, so all I/O would be for reads without a client.
 	// A read therefore starts no I/O after chunkStartTimeout, which leaves the rest of diskWaitTimeout for the I/O itself.
 	chunkStartTimeout = diskWaitTimeout * 3 / 4
-	// maxContinuedReadAge is the age from which a read returns its batches, instead of queueing for another chunk.
+	// A read returns its batches if another chunk, as slow as its last, would end after maxContinuedReadAge.
 	maxContinuedReadAge = 2 * time.Second
 )
 
@@ -113,10 +113,11 @@ func (c *coldRead) readChunk() {
 	maxChunkBytes := max(coldChunkBytes*min(ratio, 6), int(min(windowBytes/2, fastChunkBytes)))
 	chunkBytes := max(1, min(c.limitBytes-c.bytes, maxChunkBytes))
 	c.service.coldBytes += chunkBytes
+	chunkStartTime := c.service.Now()
 	finishChunk := func(data [][]byte, nextOffset int64, err error) {
 		c.service.releaseColdBytes(chunkBytes)
 		if c.addChunk(data, nextOffset, err) && (c.bytes == 0 || c.limitBytes-c.bytes >= coldChunkBytes*min(ratio, 6)/2) &&
-			c.service.Now() < c.startTime+maxContinuedReadAge {
+			c.hasTimeForChunk(c.service.Now()-chunkStartTime) {
 			c.readChunk()
 		} else {
 			c.finish()
@@ -158,6 +159,10 @@ func (c *coldRead) readChunk() {
 				c.service.Stores.ReleaseStore(g)
 			})
 		})
+}
+
+func (c *coldRead) hasTimeForChunk(duration time.Duration) bool {
+	return c.service.Now()+duration < c.startTime+maxContinuedReadAge
 }
 
 func (s *Service) releaseColdBytes(byteCount int) {

@@ -84,6 +84,8 @@ type Job struct {
 	EstimatedBytes int
 	Run            func() vfs.Usage // off the loop
 	Done           func()           // on the loop
+
+	submitTime time.Duration
 }
 
 const (

@@ -194,9 +194,13 @@ func (s *Scheduler) chargeClass(class Class, deviceTime time.Duration) {
 // its class waiting long after it has become urgent.
 func (s *Scheduler) updateWeights() {
 	flushWeight := Flush.getWeight(s.queues[Flush].pressure, 0)
+	var weights [ClassCount]float64
 	for class := range ClassCount {
+		weights[class] = class.getWeight(s.queues[class].pressure, flushWeight)
+	}
+	weights[ColdRead] = max(weights[ColdRead], s.getMinColdReadWeight(&weights))
+	for class, weight := range weights {
 		queue := &s.queues[class]
-		weight := class.getWeight(queue.pressure, flushWeight)
 		if lead := queue.virtualTime - s.virtualTime; lead > 0 {
 			queue.virtualTime = s.virtualTime + lead*queue.weight/weight
 		}

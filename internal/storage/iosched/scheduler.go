@@ -107,6 +107,7 @@ func (s *Scheduler) SubmitJob(job Job) {
 	if classProperties[job.Class].direction == write {
 		s.pendingWriteCount++
 	}
+	job.submitTime = s.loop.Now()
 	queue.jobs = append(queue.jobs, job)
 	s.dispatchJobs()
 }
@@ -134,6 +135,7 @@ func (s *Scheduler) ObserveLoad(current load.Load) {
 	if current.IsSaturated() {
 		s.yieldEndTime = now + yieldDuration
 	}
+	s.updateWeights()
 	s.updateMaxOperationBytes()
 	s.dispatchJobs()
 }

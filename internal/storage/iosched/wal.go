@@ -109,6 +109,16 @@ func (s *Scheduler) getSyncShare() float64 {
 	return share
 }
 
+// hasUrgentWork reports an active class that does not wait for reservedUntil.
+func (s *Scheduler) hasUrgentWork() bool {
+	for class := range ClassCount {
+		if s.queues[class].pressure >= maxYieldingPressure && s.IsClassActive(class) {
+			return true
+		}
+	}
+	return false
+}
+
 // ObserveWALStart is called when a WAL write starts.
 func (s *Scheduler) ObserveWALStart() {
 	now := s.loop.Now()
@@ -128,9 +138,10 @@ func (s *Scheduler) ObserveWALDone(usage vfs.Usage) {
 	s.status.WALUsage.Add(usage)
 	s.throttle.chargeBytes(usage.WrittenBytes)
 	delay := min(s.recordCompletion(now, &w.operation, usage), now-w.startTime)
-	// The appends that arrived while this write waited for a long job must not wait for another one.
+	// The appends that arrived while this write waited for a long job must not wait for another one. An urgent class would
+	// fill the window that the others leave, cause the next such wait, and so keep them out for good.
 	waitTime := w.operation.completed.getTime(s.model.device) - getWork(usage).getTime(s.model.device)
-	if waitTime > s.budget.Stall/2+stallFactor*s.getForeignDelay() && !s.load.IsSaturated() {
+	if waitTime > s.budget.Stall/2+stallFactor*s.getForeignDelay() && !s.load.IsSaturated() && !s.hasUrgentWork() {
 		w.reservedUntil = now + s.load.Budget.Disk/4
 	}
 	if delay > s.budget.Disk+stallFactor*w.ambientDelay {
