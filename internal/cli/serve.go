@@ -114,6 +114,11 @@ func runServer(command *cobra.Command, config server.Config, dependencies server
 	ignoredSignals := make(chan os.Signal, 1)
 	signal.Notify(ignoredSignals, syscall.SIGHUP, syscall.SIGPIPE)
 	defer signal.Stop(ignoredSignals)
+	if file, isFile := command.ErrOrStderr().(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			dependencies.SyncLog = file.Sync
+		}
+	}
 	output := logqueue.New(command.ErrOrStderr(), func(lineCount int64) {
 		dependencies.Logger.Error("log lines were dropped because standard error was blocked or closed", "line_count", lineCount)
 	})

@@ -76,6 +76,8 @@ type Dependencies struct {
 	Logger      *slog.Logger
 	// NotifyAfterLogLines, if Logger queues its lines, is that queue's NotifyAfterQueuedLines.
 	NotifyAfterLogLines func(notify func())
+	// SyncLog, if Logger writes to a file, makes the lines durable that the file has taken.
+	SyncLog func() error
 	// Collectors are exported with the node's metrics.
 	Collectors []prometheus.Collector
 }
@@ -83,6 +85,9 @@ type Dependencies struct {
 func (d *Dependencies) setDefaults() {
 	if d.NotifyAfterLogLines == nil {
 		d.NotifyAfterLogLines = func(notify func()) { notify() }
+	}
+	if d.SyncLog == nil {
+		d.SyncLog = func() error { return nil }
 	}
 	if d.Listen == nil {
 		d.Listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }

@@ -10,8 +10,12 @@
 
 **Rejected.** A second event for the start of each change would change what every reader of the log counts. Waiting for the destination would cover only changes that were answered, and let a blocked log stop a revocation.
 
-**Cost.** Two unsynced writes of 4 KiB per change, and a delay of at most 100 ms on a stalled disk. A crash just after the event can add an `unknown` duplicate.
+**A loss of power** lost them too, because neither file was synced. The slot is now durable before the change starts, and is cleared only after a sync of the destination:
+the file of `audit-log` with its rotated predecessors, or standard error if that is a file. A pipe's reader is responsible for what it has taken.
 
-**Open.** Neither file is synced, so a loss of power can still lose the last events. A destination that blocks for more than 256 changes leaves the further ones unprotected, and beyond 1 MiB drops and counts them.
+**Cost.** A change waits for one synced write of 4 KiB, for at most 1 s on a stalled disk. The other syncs follow its answer. A crash just after the event can add an `unknown` duplicate.
 
-**Tests.** `TestChangeWhoseEventIsUnwrittenIsReportedByTheNextProcess`, `TestChangeThatACrashInterruptsIsAudited`, `TestNotificationFollowsTheQueuedLines`.
+**Open.** A destination that blocks for more than 256 changes leaves the further ones unprotected, and beyond 1 MiB drops and counts them. Any bound on the file has that limit,
+unless a blocked log stops revocations. `TestEveryChangeBehindABlockedDestinationIsReportedAfterACrash` is an expected failure.
+
+**Tests.** `TestChangeWhoseEventIsUnwrittenIsReportedByTheNextProcess`, `TestChangeIsReportedAfterALossOfPower`, `TestChangeThatACrashInterruptsIsAudited`, `TestNotificationFollowsTheQueuedLines`.
