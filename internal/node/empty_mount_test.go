@@ -266,6 +266,41 @@ func TestVolumeReturnsWithoutTheGroupThatWasRecoveredMeanwhile(t *testing.T) {
 	s.requireNoOutdatedAppendFor(holder, time.Second)
 }
 
+func TestVolumeReturnsAfterAGapWasGivenUpWithoutIt(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t)
+	s.cutPower(s.third)
+	s.appendKeys("abandoned")
+	s.moveToSegments(s.leader)
+	store, displaced := s.leader.node.stores.GetStoreDirectory(s.leader.getGroup()), s.second.getDisplacedPath()
+	incarnation := s.second.node.directory.GetIncarnation()
+	s.cutPower(s.leader, s.second)
+	removeFiles(t, s.leader.fs, store)
+	s.start(s.leader, s.third)
+	s.runFor(10 * time.Second)
+	volume := s.replaceVolume(s.second, memfs.New(11))
+	s.runFor(10 * time.Second)
+	s.cutPower(s.second)
+	s.runFor(5 * time.Second)
+	request := RecoveryRequest{
+		Group: testGroup, KeepsMembership: true, LostRanges: s.findLeader().getGroup().GetGaps(), AbandonedNodes: []ids.Node{s.second.id},
+	}
+	require.NotEmpty(t, request.LostRanges)
+	s.awaitCall(func(done func(error)) { s.findLeader().node.RecoverGroup(request, done) })
+	s.runFor(time.Second)
+	s.replaceVolume(s.second, volume)
+	s.runFor(30 * time.Second)
+	require.Equal(t, incarnation, s.second.node.directory.GetIncarnation())
+	require.Contains(t, readDisplacedKeys(t, s.second, displaced), "abandoned")
+	s.appendKeys("b")
+	s.runFor(time.Second)
+	for _, m := range s.members {
+		values := readValues(t, m.node, Local, s.awaitCall)
+		require.NotContains(t, values, "abandoned")
+		require.Contains(t, values, "b")
+	}
+}
+
 func TestVolumeReturnsAfterTheDeletionOfATopicThatHasReplacedIt(t *testing.T) {
 	t.Parallel()
 	s := newScenario(t)

@@ -55,7 +55,7 @@ A witness that knows no membership of the group retires them all. A disk that on
 ## A volume that a deleted or recovered partition still counted on
 
 Such a change concerns only its own groups, and any later catalog stops their replicas. From cluster version 6, a witness therefore stores its catalog version with the superseded incarnations, and sends both in each handshake.
-A node on one of those disks suspends its data replicas until it has that catalog, which any peer can supply (`rollback/required_catalog.go`). A recovery of `metadata` and the repair of a gap have no such record, and retire the disk as before.
+A node on one of those disks suspends its data replicas until it has that catalog, which any peer can supply (`rollback/required_catalog.go`). A recovery of `metadata` and the repair of a gap have no such record; see below.
 
 **Two wrong guesses.** A recovery's membership often reaches a witness before its catalog record, so the witness waits up to a second for that.
 And the first version sent the requirement in a call, after accepting the boot. A witness accepts a new incarnation only once the previous process counts as dead, and the old replica acknowledged appends meanwhile.
@@ -63,3 +63,11 @@ And the first version sent the requirement in a call, after accepting the boot. 
 **Cost.** At every later start, that disk's data replicas wait until its catalog is loaded.
 
 **Tests.** `TestVolumeReturnsWithoutTheTopicThatWasDeletedMeanwhile`, `TestVolumeReturnsWithoutTheGroupThatWasRecoveredMeanwhile`, `TestLateWitnessSuspendsAReturnedVolume`. Each fails without the suspension.
+
+## A gap that was given up without the volume
+
+That retired the volume too, although the repair had only removed its replica, by an ordinary committed change. Such a replica can form no quorum, and is saved aside when it returns, like that of any abandoned node.
+A witness now retires the disk only if it is still a member after the repair, because it would then pass on the records that were given up. `TestVolumeReturnsAfterAGapWasGivenUpWithoutIt` fails without the change.
+
+A recovery of `metadata` still retires it. The volume was absent from that recovery, and any absent node is set aside whole: it may hold topics and memberships that the recovered catalog has lost.
+`TestVolumeIsRefusedAfterARecoveryWithoutIt` requires that.

@@ -72,12 +72,22 @@ func (s *peerState) setPosition(next peerWALPosition) {
 func (d *Detector) ObserveMembership(id ids.Group, membership *raft.Membership) {
 	if membership.IsRecoveredSince(d.getKnownMembership(id)) {
 		affected, generation := d.listPeersWithSupersededMember(id), raft.GetGeneration(uint64(membership.NextID))
-		if id == ids.MetadataGroup || generation == raft.GetGeneration(uint64(d.getKnownMembership(id).NextID)) {
+		switch {
+		case generation == raft.GetGeneration(uint64(d.getKnownMembership(id).NextID)):
+			// A majority has committed the repair of a gap. Only a disk that is still a member could pass on what that has given up.
+			d.retireSuperseded(slices.DeleteFunc(affected, func(p *peers.Peer) bool { return !hasSupersededMember(membership, p) }), false)
+		case id == ids.MetadataGroup:
 			d.retireSuperseded(affected, false) // no record of the catalog shows this recovery
-		} else if len(affected) > 0 {
+		case len(affected) > 0:
 			d.awaitRecoveryRecord(affected, id, generation, d.Now()+recoveryRecordTimeout)
 		}
 	}
+}
+
+func hasSupersededMember(membership *raft.Membership, p *peers.Peer) bool {
+	return slices.ContainsFunc(membership.Members, func(member raft.Member) bool {
+		return member.Node == p.ID && getPeerState(p).findSuperseded(member.Incarnation) >= 0
+	})
 }
 
 // awaitRecoveryRecord calls retireSuperseded once the catalog has the recovery of a group into generation, or at deadline. That
