@@ -69,7 +69,31 @@ func TestRestartOfAllNodesKeepsTheErasureDeadlineOfAFutureAppendTime(t *testing.
 		}
 	}
 	require.NoError(t, checkErasureAcrossLeaderChanges(t, 0, restartNodes), "with correct clocks")
-	expectedtest.RequireFailure(t, checkErasureAcrossLeaderChanges(t, wrongClockOffset, restartNodes), "served after max.compaction.lag.ms")
+	require.NoError(t, checkErasureAcrossLeaderChanges(t, wrongClockOffset, restartNodes))
+}
+
+func TestDowntimeCountsTowardTheErasureDeadlineOfAFutureAppendTime(t *testing.T) {
+	t.Parallel()
+	checkErasure := func(clockOffset time.Duration) error {
+		const maxLag = time.Minute
+		s := newScenario(t)
+		require.NoError(t, s.alterTopicSetting("max.compaction.lag.ms", fmt.Sprint(maxLag.Milliseconds())))
+		s.cutPower(s.third)
+		s.second.loop.SetWallOffset(clockOffset)
+		s.runFor(3 * time.Second)
+		s.appendKeys("a", "a")
+		s.second.loop.SetWallOffset(0)
+		s.cutPower(s.leader, s.second)
+		s.runFor(maxLag * 3 / 4)
+		s.start(s.members...)
+		s.runFor(maxLag / 4)
+		if !slices.Equal([]string{"", "a"}, readValues(t, s.findLeader().node, Linearizable, s.awaitCall)) {
+			return errors.New("the replaced value is served after max.compaction.lag.ms")
+		}
+		return nil
+	}
+	require.NoError(t, checkErasure(0), "with correct clocks")
+	expectedtest.RequireFailure(t, checkErasure(wrongClockOffset), "served after max.compaction.lag.ms")
 }
 
 func TestLeaderChangesNeitherShortenNorExtendTheRetentionOfAFutureAppendTime(t *testing.T) {
@@ -102,4 +126,27 @@ func TestLeaderChangesNeitherShortenNorExtendTheRetentionOfAFutureAppendTime(t *
 		}
 		s.awaitCall(func(done func(error)) { s.findLeader().node.TransferLeader(testGroup, next.id, true, done) })
 	}
+}
+
+func TestRestartsOfAllNodesDoNotShortenTheRetentionOfAFutureAppendTime(t *testing.T) {
+	t.Parallel()
+	const retention, maxDelay = 2 * time.Minute, 30 * time.Second
+	s := newScenario(t)
+	require.NoError(t, s.alterTopicSetting("cleanup.policy", "delete"))
+	require.NoError(t, s.alterTopicSetting("retention.ms", fmt.Sprint(retention.Milliseconds())))
+	s.cutPower(s.third)
+	s.second.loop.SetWallOffset(wrongClockOffset)
+	s.runFor(3 * time.Second)
+	offset, expiry := s.leader.getGroup().GetState().NextOffset, s.scheduler.Now()+retention
+	s.appendKeys("a")
+	s.second.loop.SetWallOffset(0)
+	s.start(s.third)
+	for s.scheduler.Now() < expiry-retention/4 {
+		s.runFor(retention / 5)
+		s.restartAllMembers()
+	}
+	s.runFor(expiry - s.scheduler.Now())
+	require.LessOrEqual(t, s.leader.getGroup().GetState().LogStart, offset)
+	s.runFor(maxDelay)
+	require.Greater(t, s.leader.getGroup().GetState().LogStart, offset)
 }

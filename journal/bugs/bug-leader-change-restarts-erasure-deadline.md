@@ -25,13 +25,22 @@ it, so no wall clock can make this erase early. In a rerun with a leader restart
   would displace those that protect records.
 - Treating a future time as already due would remove recent history after each step back of the clocks.
 
+## Restarts
+
+The samples were in memory, so repeated restarts of all nodes, or of one that then led again, still extended the deadline. A replica with unreliable times now saves their ages
+in the file `log-end-ages` of its store, every 32nd of its shortest period (`retention/saved_ages.go`). The next process continues from those ages.
+The file has the generation of the offsets, because a recovery reuses them. Earlier releases ignore it.
+
+A replicated cap with a wall time was considered again, because it would also count downtime. It outlives the clock's error, and a later slow clock would make it delete early.
+
+**Cost.** At most ten small files a second per node, and only while clocks disagree or a record is dated in the future.
+
 ## Still open
 
-The samples are in memory, so a leader counts from its own start at the earliest. Repeated restarts of all nodes, or of one that then leads again, still
-extend the deadline. So does a leader that received the record late: a model that had not written the code, testing this fix, saw a `retention.ms` of
+A replica counts only the time for which it has run with the record. So downtime extends the deadline, as does a leader that received the record late: a model that had not written the code, testing this fix, saw a `retention.ms` of
 100 s take 181 s after a node returned from a partition of 80 s and led.
 
 ## Tests
 
-`TestLeaderChangeKeepsTheErasureDeadlineOfAFutureAppendTime`, `TestLeaderChangesNeitherShortenNorExtendTheRetentionOfAFutureAppendTime`.
-`TestRestartOfAllNodesKeepsTheErasureDeadlineOfAFutureAppendTime` is an expected failure.
+`TestLeaderChangeKeepsTheErasureDeadlineOfAFutureAppendTime`, `TestLeaderChangesNeitherShortenNorExtendTheRetentionOfAFutureAppendTime`, `TestRestartOfAllNodesKeepsTheErasureDeadlineOfAFutureAppendTime`,
+`TestRestartsOfAllNodesDoNotShortenTheRetentionOfAFutureAppendTime`, `TestSavedAgesContinueOnlyInTheirGeneration`. `TestDowntimeCountsTowardTheErasureDeadlineOfAFutureAppendTime` is an expected failure.

@@ -68,6 +68,7 @@ func (p *Planner) MayAwaitTimeFloor(g *group.Group) bool {
 func (p *Planner) ProtectUnconfirmedTimes(g *group.Group) (isPending bool) {
 	local := getState(g)
 	p.replicateTimeFloors(g)
+	p.persistAges(g)
 	p.sampleFollowerLogEnd(g)
 	if local.hasConfirmedTimes || !g.IsEstablishedLeader() {
 		return false

@@ -34,7 +34,7 @@ func (p *Planner) findElapsedOffset(g *group.Group, history *logEndHistory, star
 	for _, sample := range history.samples {
 		ageMillis := (p.Now() - sample.time).Milliseconds()
 		if ageMillis > minAgeMillis {
-			offset = sample.offset
+			offset = min(sample.offset, state.NextOffset) // a restart can lower the commit index
 		}
 		isSampleDue = state.NextOffset > sample.offset && ageMillis >= minAgeMillis/samplesPerRetention
 	}

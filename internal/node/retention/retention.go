@@ -19,6 +19,7 @@ type Planner struct {
 
 	peerClockTime time.Duration // when isClockConfirmed first found a peer's clock, or 0
 	catalogCheck  catalogCheck
+	ageSaveTime   time.Duration // the earliest for any replica
 }
 
 // Init must precede any other call.
@@ -38,6 +39,8 @@ type groupState struct {
 	purgeWait      purgeWait
 	logEnds        logEndHistory
 	lagLogEnds     struct{ protected, due, covered logEndHistory } // see lagPolicy
+	hasLoadedAges  bool
+	ageSaveTime    time.Duration // of the next save, or 0
 
 	isSavingTimeFloor, hasConfirmedTimes bool
 	hasDelayedAppend                     bool // see AwaitsTimeFloor

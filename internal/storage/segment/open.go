@@ -63,6 +63,9 @@ func (l *storeLoader) load() error {
 			return err
 		}
 	}
+	if slices.Contains(names, logEndAgesName) {
+		l.loadLogEndAges()
+	}
 	if slices.Contains(names, timeFloorsName) {
 		if err = l.loadTimeFloors(); err != nil {
 			return err

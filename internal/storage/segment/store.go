@@ -101,7 +101,8 @@ type Store struct {
 	damageCount     int64
 	lastDamage      Damage
 	timeFloors      []timeFloor // never modified in place
-	isManifestStale bool        // a range was dropped that the files alone would restore
+	logEndAges      []byte
+	isManifestStale bool // a range was dropped that the files alone would restore
 	// obsoleteReferrers is the obsolete files with references, until their removal is durable.
 	obsoleteReferrers []*segmentFile
 }
