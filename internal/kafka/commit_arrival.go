@@ -25,3 +25,9 @@ func (c *connection) getCommitArrival() coordinator.CommitArrival {
 	// It follows the earlier commits of its own connection, although it may have arrived before those were read.
 	return coordinator.CommitArrival{Time: max(arrivalTime, c.lastOpenCommitTime), IsAbandoned: true}
 }
+
+// noteDeletionRead is called once for each OffsetDelete and DeleteGroups, and returns its time. The connection's later commits follow it.
+func (c *connection) noteDeletionRead() time.Duration {
+	c.lastOpenCommitTime = c.server.config.Loop.Now()
+	return c.lastOpenCommitTime
+}

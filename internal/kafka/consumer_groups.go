@@ -130,7 +130,7 @@ func (c *call) handleOffsetDelete(request *kmsg.OffsetDeleteRequest) *kmsg.Offse
 	if code := c.checkConsumerGroup(auth.Delete, request.Group); code != 0 {
 		return &kmsg.OffsetDeleteResponse{ErrorCode: code}
 	}
-	return c.server.coordinator.DeleteOffsets(c.ctx, request, c.socket.isClosedByClient, c.getTopicCheck(auth.Delete, request.Group))
+	return c.server.coordinator.DeleteOffsets(c.ctx, request, c.noteDeletionRead(), c.socket.isClosedByClient, c.getTopicCheck(auth.Delete, request.Group))
 }
 
 func (c *call) handleDescribeGroups(request *kmsg.DescribeGroupsRequest) *kmsg.DescribeGroupsResponse {
@@ -167,11 +167,11 @@ func (c *call) handleListGroups(request *kmsg.ListGroupsRequest) *kmsg.ListGroup
 }
 
 func (c *call) handleDeleteGroups(request *kmsg.DeleteGroupsRequest) *kmsg.DeleteGroupsResponse {
-	response := &kmsg.DeleteGroupsResponse{}
+	response, readTime := &kmsg.DeleteGroupsResponse{}, c.noteDeletionRead()
 	for _, groupID := range request.Groups {
 		code := c.checkConsumerGroup(auth.Delete, groupID)
 		if code == 0 {
-			code = c.server.coordinator.DeleteGroup(c.ctx, groupID, c.socket.isClosedByClient, c.getTopicCheck(auth.Delete, groupID))
+			code = c.server.coordinator.DeleteGroup(c.ctx, groupID, readTime, c.socket.isClosedByClient, c.getTopicCheck(auth.Delete, groupID))
 		}
 		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{Group: groupID, ErrorCode: code})
 	}

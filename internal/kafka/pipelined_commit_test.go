@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
@@ -59,33 +60,64 @@ func TestPipelinedCommitsOfAClosedConnectionDoNotReplaceALaterCommit(t *testing.
 	c.requireOffset(2)
 }
 
-func deletePartitionOffset(t *testing.T, c *consumer, partition int32) {
-	response := exchange[*kmsg.OffsetDeleteResponse](c.client, &kmsg.OffsetDeleteRequest{Group: testGroup, Topics: []kmsg.OffsetDeleteRequestTopic{
+func newOffsetDeletion(partition int32) *kmsg.OffsetDeleteRequest {
+	return &kmsg.OffsetDeleteRequest{Group: testGroup, Topics: []kmsg.OffsetDeleteRequestTopic{
 		{Topic: testTopic, Partitions: []kmsg.OffsetDeleteRequestTopicPartition{{Partition: partition}}},
-	}})
+	}}
+}
+
+func deletePartitionOffset(t *testing.T, c *consumer, partition int32) {
+	response := exchange[*kmsg.OffsetDeleteResponse](c.client, newOffsetDeletion(partition))
 	requireCode(t, nil, response.ErrorCode)
 	requireCode(t, nil, response.Topics[0].Partitions[0].ErrorCode)
 }
 
-func TestPipelinedCommitsOfAClosedConnectionAreStoredAfterAnOffsetDeletion(t *testing.T) {
+func TestPipelinedCommitsOfAClosedConnectionDoNotUndoALaterDeletion(t *testing.T) {
 	c, finishCommits := abandonPipelinedCommits(t, testGroup)
+	waitForArrivalTolerance(t)
 	deletePartitionOffset(t, c, 0)
 	c.requireOffset(-1)
 	finishCommits()
-	c.requireOffset(3)
+	c.requireOffset(-1)
 	requireCode(t, nil, c.commit(2))
 	c.requireOffset(2)
 }
 
-func TestPipelinedCommitsOfAClosedConnectionAreStoredAfterAGroupDeletion(t *testing.T) {
+func TestPipelinedCommitsOfAClosedConnectionDoNotRecreateADeletedGroup(t *testing.T) {
 	c, finishCommits := abandonPipelinedCommits(t, "other")
+	waitForArrivalTolerance(t)
 	requireCode(t, nil, c.deleteGroup())
 	finishCommits()
-	c.requireOffset(3)
+	c.requireOffset(-1)
+	requireCode(t, kerr.GroupIDNotFound, c.deleteGroup())
+}
+
+// The deletion is read long after the commit has arrived, and the connection is closed between the two reads.
+func TestAbandonedCommitFollowsADeletionOfItsOwnConnection(t *testing.T) {
+	gates, metadataGate, deletionGate := make(chan chan struct{}, 2), make(chan struct{}), make(chan struct{})
+	h := startHarness(t, func(n *fakeNode, config *Config) { config.Node = delayedConfirmationNode{n, gates} })
+	reader, c := h.newConsumer(), h.newConsumer()
+	requireCode(t, nil, reader.commit(1))
+	gates <- metadataGate
+	gates <- deletionGate
+	metadata, deletion := newMetadata(12, testTopic), newOffsetDeletion(0)
+	c.send(metadata)
+	c.send(deletion)
+	c.send(c.newCommit(3))
+	waitForArrivalTolerance(t)
+	close(metadataGate)
+	require.Eventually(t, func() bool { return len(gates) == 0 }, testTimeout, pollInterval)
+	closeClientOutput(t, h, c.client)
+	close(deletionGate)
+	receive[kmsg.Response](c.client, metadata)
+	requireCode(t, nil, receive[*kmsg.OffsetDeleteResponse](c.client, deletion).ErrorCode)
+	requireCode(t, nil, c.finishCommit())
+	reader.requireOffset(3)
 }
 
 func TestPipelinedCommitsOfAClosedConnectionIgnoreTheDeletionOfAnotherOffset(t *testing.T) {
 	c, finishCommits := abandonPipelinedCommits(t, "other")
+	waitForArrivalTolerance(t)
 	deletePartitionOffset(t, c, 1)
 	finishCommits()
 	c.requireOffset(3)

@@ -86,7 +86,7 @@ func TestCloseBeforeTheRegistrationOfAnOffsetDeletionCancelsIt(t *testing.T) {
 	request := &kmsg.OffsetDeleteRequest{
 		Group: testGroup, Topics: []kmsg.OffsetDeleteRequestTopic{{Topic: testTopic, Partitions: make([]kmsg.OffsetDeleteRequestTopicPartition, 1)}},
 	}
-	response := h.server.coordinator.DeleteOffsets(t.Context(), request, func() bool { return true }, func(string) int16 { return 0 })
+	response := h.server.coordinator.DeleteOffsets(t.Context(), request, 0, func() bool { return true }, func(string) int16 { return 0 })
 	requireCode(t, kerr.RequestTimedOut, response.ErrorCode)
 	c.requireOffset(4)
 }

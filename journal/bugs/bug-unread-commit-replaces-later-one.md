@@ -30,7 +30,14 @@ It never yields to its own connection, and nothing waits (`kafka/commit_arrival.
 
 **Cost.** One `poll` per commit, one `getsockopt` per abandoned one, and 8 bytes of memory per offset.
 
-**Left.** A commit that the network or a proxy still holds, one that has waited for under 50 ms, one that follows a deletion of its offset, and macOS.
+**Left.** A commit that the network or a proxy still holds, one that has waited for under 50 ms, and macOS.
 
 **Tests.** The first of those above, `TestPipelinedCommitsOfAClosedConnectionDoNotReplaceALaterCommit`, `TestCommitBehindAnotherRequestOfAClosedConnectionYieldsOnlyToALaterCommit` (both had demanded the older offset),
 and `TestAbandonedCommitReplacesTheEarlierOneOfItsOwnConnection`.
+
+## Deletions
+
+A model that reviewed the reversed tests found that such a commit still undid a later OffsetDelete or DeleteGroups, which release 0.4.0 had prevented. The same arrival time decides that.
+Each offsets partition now remembers when it read its latest deletions, up to 1,024 offsets or consumer groups, and forgets them all when it has no room. A commit never yields to a deletion of its own connection.
+
+**Tests.** `TestPipelinedCommitsOfAClosedConnectionDoNotUndoALaterDeletion`, `TestPipelinedCommitsOfAClosedConnectionDoNotRecreateADeletedGroup`, `TestAbandonedCommitFollowsADeletionOfItsOwnConnection`.

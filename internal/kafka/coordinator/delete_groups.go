@@ -3,13 +3,14 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 )
 
 // DeleteGroup deletes a consumer group without members, with its offsets, and returns an error code or 0.
-// The topic of every offset must pass checkTopic.
-func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, isClosedByClient func() bool, checkTopic TopicCheck) int16 {
+// The topic of every offset must pass checkTopic. readTime is as CommitArrival.Time.
+func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, readTime time.Duration, isClosedByClient func() bool, checkTopic TopicCheck) int16 {
 	write := c.writeOrder.registerGroup(groupID)
 	defer write.release()
 	if isClosedByClient() { // a commit of the client's next connection may precede write
@@ -36,7 +37,7 @@ func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, isClosedB
 	case g.pendingWriteCount > 0:
 		code = kerr.CoordinatorLoadInProgress.Code // retriable; the write may add offsets that need tombstones
 	default:
-		codes := g.writeDeletion()
+		codes := g.writeDeletion(func() { p.noteDeletion([]writeScope{{groupID: groupID, isWholeGroup: true}}, readTime) })
 		p.mutex.Unlock()
 		write.release()
 		return p.awaitWrite(ctx, codes)

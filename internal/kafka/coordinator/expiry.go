@@ -70,10 +70,10 @@ func (g *group) expireOffsets(emptyRetention time.Duration) {
 	obsolete = append(obsolete, g.listExpiredFallbacks()...)
 	isUnused := g.state == stateEmpty && len(g.invitedMembers) == 0 && !catalog.Restore.IsRunning()
 	if isUnused && g.partition.node.GetClusterTime().Sub(time.UnixMilli(lastUse)) > retention {
-		g.writeDeletion()
+		g.writeDeletion(func() {})
 	} else if isUnused && g.stateTime.Equal(unknownTime) && g.partition.isClockConfirmed() {
 		g.renewEmptyState()
 	} else if len(obsolete) > 0 {
-		g.writeOffsetDeletion(obsolete)
+		g.writeOffsetDeletion(obsolete, func() {})
 	}
 }

@@ -133,6 +133,7 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 	g := p.ensureGroup(request.Group)
 	if client.CommitArrival.IsAbandoned {
 		if g.dropOvertakenOffsets(offsets, client.CommitArrival); len(offsets) == 0 {
+			g.removeIfUnused()
 			p.mutex.Unlock()
 			return 0
 		}

@@ -4,14 +4,15 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-// DeleteOffsets deletes committed offsets of topics to which no member subscribes.
+// DeleteOffsets deletes committed offsets of topics to which no member subscribes. readTime is as CommitArrival.Time.
 func (c *Coordinator) DeleteOffsets(
-	ctx context.Context, request *kmsg.OffsetDeleteRequest, isClosedByClient func() bool, checkTopic TopicCheck,
+	ctx context.Context, request *kmsg.OffsetDeleteRequest, readTime time.Duration, isClosedByClient func() bool, checkTopic TopicCheck,
 ) *kmsg.OffsetDeleteResponse {
 	var requestedKeys []topicPartition
 	for _, topic := range request.Topics {
@@ -49,6 +50,7 @@ func (c *Coordinator) DeleteOffsets(
 	}
 	catalog, response := c.node.GetCatalog(), &kmsg.OffsetDeleteResponse{}
 	var keys []topicPartition
+	var scopes []writeScope // also of those without an offset
 	for _, topic := range request.Topics {
 		results, topicCode := kmsg.OffsetDeleteResponseTopic{Topic: topic.Topic}, checkTopic(topic.Topic)
 		for _, partition := range topic.Partitions {
@@ -65,16 +67,22 @@ func (c *Coordinator) DeleteOffsets(
 			case g.getOffsetBytes(key) > 0:
 				keys = append(keys, key)
 			}
+			if result.ErrorCode == 0 {
+				scopes = append(scopes, writeScope{groupID: request.Group, key: key})
+			}
 			results.Partitions = append(results.Partitions, result)
 		}
 		response.Topics = append(response.Topics, results)
 	}
 	if len(keys) == 0 || response.ErrorCode != 0 {
+		if response.ErrorCode == 0 {
+			p.noteDeletion(scopes, readTime)
+		}
 		p.mutex.Unlock()
 		return response
 	}
 	slices.SortFunc(keys, compareTopicPartitions)
-	codes := g.writeOffsetDeletion(slices.Compact(keys))
+	codes := g.writeOffsetDeletion(slices.Compact(keys), func() { p.noteDeletion(scopes, readTime) })
 	p.mutex.Unlock()
 	write.release()
 	if code := p.awaitWrite(ctx, codes); code != 0 {

@@ -99,20 +99,21 @@ func (g *group) encodeOffsetTombstones(keys []topicPartition) []batch.Record {
 	return records
 }
 
-// writeOffsetDeletion requires that no offset of keys is unstable.
-func (g *group) writeOffsetDeletion(keys []topicPartition) <-chan int16 {
+// writeOffsetDeletion requires that no offset of keys is unstable. onDeleted runs under the mutex, if the write succeeds.
+func (g *group) writeOffsetDeletion(keys []topicPartition, onDeleted func()) <-chan int16 {
 	g.pendingDeletionCount++
 	return g.write(g.encodeOffsetTombstones(keys), func(code int16) {
 		if g.pendingDeletionCount--; code == 0 {
 			for _, key := range keys {
 				g.deleteOffset(key)
 			}
+			onDeleted()
 		}
 	})
 }
 
-// writeDeletion deletes a consumer group that is empty and has no pending write.
-func (g *group) writeDeletion() <-chan int16 {
+// writeDeletion deletes a consumer group that is empty and has no pending write. onDeleted is as for writeOffsetDeletion.
+func (g *group) writeDeletion(onDeleted func()) <-chan int16 {
 	keys := g.offsets.listKeys()
 	g.state = stateDead
 	return g.write(append(g.encodeOffsetTombstones(keys), batch.Record{Key: encodeGroupKey(g.id)}), func(code int16) {
@@ -127,6 +128,7 @@ func (g *group) writeDeletion() <-chan int16 {
 			g.isStored, g.storedState = false, nil
 			g.dropConsumers()
 			g.removeIfUnused()
+			onDeleted()
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -130,11 +131,31 @@ type CommitArrival struct {
 	IsAbandoned bool
 }
 
-// dropOvertakenOffsets removes the offsets of an abandoned commit that a commit with a waiting client has overtaken. They
+// dropOvertakenOffsets removes the offsets of an abandoned commit that a commit or deletion with a waiting client has overtaken. They
 // count as stored just before that one. All earlier writes must have been applied.
 func (g *group) dropOvertakenOffsets(offsets map[topicPartition]committedOffset, arrival CommitArrival) {
 	maps.DeleteFunc(offsets, func(key topicPartition, offset committedOffset) bool {
 		stored := g.offsets.getOffset(key)
-		return stored.logGroup == offset.logGroup && stored.awaitedCommitTime > max(arrival.Time, 0)
+		deletionTimes := g.partition.deletionTimes
+		changeTime := max(deletionTimes[writeScope{groupID: g.id, key: key}], deletionTimes[writeScope{groupID: g.id, isWholeGroup: true}])
+		if stored.logGroup == offset.logGroup {
+			changeTime = max(changeTime, stored.awaitedCommitTime)
+		}
+		return changeTime > max(arrival.Time, 0)
 	})
+}
+
+// maxDeletionTimeCount bounds offsetsPartition.deletionTimes. An abandoned commit can undo a deletion that it has forgotten.
+const maxDeletionTimeCount = 1024
+
+// noteDeletion follows a successful OffsetDelete or DeleteGroups whose request was read at readTime. It requires the mutex.
+func (p *offsetsPartition) noteDeletion(scopes []writeScope, readTime time.Duration) {
+	scopes = scopes[:min(len(scopes), maxDeletionTimeCount)]
+	if p.deletionTimes == nil || len(p.deletionTimes)+len(scopes) > maxDeletionTimeCount {
+		p.deletionTimes = map[writeScope]time.Duration{}
+	}
+	for _, scope := range scopes {
+		scope.groupID, scope.key.topic = strings.Clone(scope.groupID), strings.Clone(scope.key.topic)
+		p.deletionTimes[scope] = max(p.deletionTimes[scope], readTime)
+	}
 }
