@@ -50,6 +50,7 @@ const (
 	copiesTopicSettings
 	keepsPositionsInRejoin
 	validatesFetchedEpoch
+	mayCommitAfterRemoval
 
 	// The traits that concern a failed node.
 	detachesPartitionsOfUnlistedNode
@@ -102,7 +103,7 @@ var clientTable = []clientRow{
 	newClientRow(`^ ?$`, ``, clientProfile{traits: mayNotRepeatEndTxn}),
 	newClientRow(`^kafka-python `, ``, clientProfile{traits: keepsPositionsInRejoin}),
 	// aiokafka sends ApiVersions without a name. The default ID of its consumer ends with a version.
-	newClientRow(`^ `, ``, clientProfile{traits: mayOmitUnconfirmedTopic}),
+	newClientRow(`^ `, ``, clientProfile{traits: mayOmitUnconfirmedTopic | mayCommitAfterRemoval}),
 	newClientRow(``, `^aiokafka-\d`, clientProfile{traits: omitsUnconfirmedTopic | leavesFailedPreferredReplica}),
 	// The clients of Kafka Streams, and the client with which MirrorMaker 2 reads the source's settings.
 	newClientRow(``, `-StreamThread-`, clientProfile{traits: stopsAtUnconfirmedTopic | replacesFencedProducer}),

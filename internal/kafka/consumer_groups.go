@@ -37,7 +37,7 @@ func (c *call) getGroupClient() coordinator.Client {
 	return coordinator.Client{
 		ID: c.clientID, Host: "/" + c.clientAddress.Addr().String(),
 		ConnectionTime: c.versions.openTime, KeepsPositionsInRejoin: c.hasTrait(keepsPositionsInRejoin),
-		ValidatesFetchedEpoch: c.hasTrait(validatesFetchedEpoch),
+		ValidatesFetchedEpoch: c.hasTrait(validatesFetchedEpoch), MayCommitAfterRemoval: c.hasTrait(mayCommitAfterRemoval),
 	}
 }
 

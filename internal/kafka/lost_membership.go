@@ -10,7 +10,8 @@ import (
 )
 
 // A consumer group without members takes commits without a generation from anyone. aiokafka sends such a commit after it has
-// lost its membership, with positions that may be from a deleted topic. Only its connection tells it from a tool's.
+// lost its membership, with positions that may be from a deleted topic. Its connection tells it from a tool's. On a new
+// connection, only the trait mayCommitAfterRemoval does.
 
 // lostMembershipTimeout lets a client that never joins again, but assigns its partitions, commit after all.
 const lostMembershipTimeout = time.Minute

@@ -213,6 +213,34 @@ func TestRemovedMemberCannotCommitItsOldPositionWithoutAGeneration(t *testing.T)
 	}
 }
 
+func TestRemovedMemberCannotCommitItsOldPositionOnANewConnection(t *testing.T) {
+	for _, hasNewCoordinator := range []bool{false, true} {
+		h := startHarness(t)
+		connectConsumer := func(softwareName string) *consumer {
+			c := h.newConsumer()
+			request := &kmsg.ApiVersionsRequest{} // as aiokafka sends it
+			if softwareName != "" {
+				request = &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: softwareName}
+			}
+			exchange[*kmsg.ApiVersionsResponse](c.client, request)
+			return c
+		}
+		c := connectConsumer("")
+		c.joinWithTestTopic()
+		h.execute(testTopicDeletion)
+		h.createTopic(testTopic, 1, nil)
+		requireCode(t, kerr.UnknownMemberID, c.sendHeartbeat())
+		if c.requireOffset(-1); hasNewCoordinator {
+			h.node.electLeader(1)
+		}
+		reconnected := connectConsumer("")
+		requireCode(t, kerr.UnknownMemberID, reconnected.commit(7))
+		reconnected.requireOffset(-1)
+		requireCode(t, nil, connectConsumer("apache-kafka-java").commit(3))
+		requireCode(t, nil, reconnected.commit(5))
+	}
+}
+
 // kafka-python may never apply an assignment that arrives after its poll has ended. It then sends no heartbeat either.
 func TestKafkaPythonHoldsADeletedTopicUntilItsNextHeartbeat(t *testing.T) {
 	for hasAppliedAssignment, expected := range map[bool]error{true: nil, false: kerr.UnknownMemberID} {

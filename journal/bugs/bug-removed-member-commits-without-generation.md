@@ -13,6 +13,8 @@ That also holds under a new coordinator, and after a session timeout, where the 
 
 **Cost.** A consumer that loses its membership and then assigns its own partitions cannot commit for such a topic for a minute.
 
-**Left.** The commit passes if the connection is replaced between the refusal and it.
+**On a new connection** the commit still passed, for example after a move of the coordinator. aiokafka sends ApiVersions without a software name, which the tools of Java, librdkafka and franz-go all declare.
+The commits of such clients to an empty consumer group are now judged [like a transactional one without a member](bug-transaction-commits-position-of-deleted-topic.md), from stored state alone.
+So for five minutes after the last member has left, a tool without a name cannot set the first offset of a partition whose topic has a reused name. Remembering the client ID and host instead would not survive the coordinator's move.
 
-**Test.** `TestRemovedMemberCannotCommitItsOldPositionWithoutAGeneration`.
+**Tests.** `TestRemovedMemberCannotCommitItsOldPositionWithoutAGeneration`, `TestRemovedMemberCannotCommitItsOldPositionOnANewConnection`.

@@ -37,6 +37,8 @@ type Client struct {
 	KeepsPositionsInRejoin bool
 	// ValidatesFetchedEpoch means that its consumer asks a partition's leader where the epoch of a fetched offset ends.
 	ValidatesFetchedEpoch bool
+	// MayCommitAfterRemoval means that it may commit its positions without a generation once it has lost its membership.
+	MayCommitAfterRemoval bool
 	CommitArrival         CommitArrival // only of an OffsetCommit
 }
 

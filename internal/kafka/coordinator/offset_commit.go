@@ -151,6 +151,8 @@ func (c *Coordinator) commit(ctx context.Context, request *kmsg.OffsetCommitRequ
 		code = g.checkTransactionalCommitter(request, offsets)
 	} else if client.KeepsPositionsInRejoin && g.deferRemovalToHeartbeat(request.MemberID) {
 		code = kerr.IllegalGeneration.Code
+	} else if client.MayCommitAfterRemoval && request.Generation < 0 && g.state == stateEmpty && g.mayCommitOldPositionWithoutMember(offsets) {
+		code = kerr.UnknownMemberID.Code
 	} else {
 		code = g.checkCommitter(request)
 	}

@@ -149,8 +149,8 @@ func (g *group) listHeldTopics(m *member) []kmsg.ConsumerMemberAssignmentTopic {
 // of max.poll.interval.ms.
 const formerMemberPeriod = 5 * time.Minute
 
-// mayCommitOldPositionWithoutMember reports whether a transactional commit that names no member, as those of KafkaJS and
-// aiokafka, may hold a position in a deleted topic of the same name. Its sender may be any current or recent member.
+// mayCommitOldPositionWithoutMember reports whether a commit that names no member, as the transactional ones of KafkaJS and
+// aiokafka and the last one of aiokafka, may hold a position in a deleted topic of the same name. Its sender may be any current or recent member.
 func (g *group) mayCommitOldPositionWithoutMember(offsets map[topicPartition]committedOffset) bool {
 	catalog := g.partition.node.GetCatalog()
 	hasCurrentHolder := map[string]bool{} // by reused name
