@@ -1,7 +1,7 @@
 # The latest value of a key
 
 **The index is derived from reads, on demand, and lives in the leader's memory.** The first lookup in a group starts a goroutine that reads the committed log and
-maps a 64-bit hash of each key to its newest offset. A stored index per segment would survive restarts. But every replica would pay for it on every append, and it would
+maps a 63-bit hash of each key to its newest offset. A stored index per segment would survive restarts. But every replica would pay for it on every append, and it would
 need a format, and a place in compaction, catch-up, backup and erasure. This one costs nothing in a topic that nobody queries, and transactions and
 compaction come right with the committed read. The price is a scan after each change of leader, and a bound on the number of keys.
 
@@ -10,7 +10,7 @@ because compaction can remove a record below it in favor of one above it. Answer
 a recovery can reuse offsets.
 
 **The leader returns only an offset.** The node that has the request then reads that record as any page, within the same memory budgets. If it is gone, a second lookup
-tells a replacement from a removal. The key is compared, so a collision of hashes, about one in a million for an index of six million keys, is an error and never a wrong value.
+tells a replacement from a removal. The key is compared, so a collision of hashes, about two in a million for an index of six million keys, is an error and never a wrong value.
 
 **At the memory limit,** indexed keys stay exact and the others are refused. A scan per lookup would turn one query into gigabytes of reads.
 

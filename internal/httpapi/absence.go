@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/version"
 )
@@ -50,18 +49,14 @@ func (s *Server) confirmTopic(ctx context.Context, known *controller.Topic) (*co
 }
 
 // confirmPartitionCount is confirmTopic for an answer that depends on the topic having no further partition. A new partition
-// takes appends before the earlier ones know of it, so only the metadata leader can confirm that. Without one, the
-// topic's own groups suffice if every missing node has stopped.
+// takes appends before the earlier ones know of it, so only the metadata leader can confirm that.
 func (s *Server) confirmPartitionCount(ctx context.Context, known *controller.Topic) (*controller.Topic, *apiError) {
 	ctx, cancel := detachContext(ctx, catalogCheckTimeout)
 	defer cancel()
-	if _, err := node.GetConfirmedCatalog(ctx, s.node); err == nil {
-		return s.findCatalogTopic(known.Name)
-	}
-	if s.node.GetGroupView(ids.MetadataGroup).Leader != ids.NoNode || node.HasSilentNode(s.node) || !s.node.GetCatalogStatus().IsCurrent {
+	if _, err := node.GetConfirmedCatalog(ctx, s.node); err != nil {
 		return nil, newError(errUnavailable, "no metadata leader has confirmed the partition count of topic %q; retry, or give the partition", known.Name)
 	}
-	return s.confirmTopic(ctx, known)
+	return s.findCatalogTopic(known.Name)
 }
 
 // requireClusterVersion refuses feature for good only if a confirmed catalog is below required.

@@ -34,8 +34,8 @@ const (
 	contendedKeyIndexLifetime = time.Minute
 
 	noKeyOffset = -1
-	// optionalKeyQuery, as the offset of a request of keyKind, marks a lookup that can do without this partition. Release
-	// 0.5.0 ignores it. An index that has had only those takes no memory that others need; see keyOffsets.reserveBytes.
+	// optionalKeyQuery, as the offset of a request of keyKind, marks a lookup in a partition that no partitioner selects. Release
+	// 0.5.0 ignores it. An index that has had only those needs only the misplaced keys; see keyOffsets.reserveEntry.
 	optionalKeyQuery = 1
 )
 
@@ -58,6 +58,8 @@ type keyIndexes struct {
 	// refusalTime is when memory was last refused, in Unix nanoseconds.
 	refusalTime atomic.Int64
 	cpuSlots    chan struct{}
+
+	runningOnDemandCount int // guarded by mutex
 }
 
 type keyQuery struct {
@@ -75,9 +77,13 @@ type keyAnswer struct {
 type keyIndex struct {
 	server  *Server
 	group   ids.Group
-	queries chan *keyQuery
+	queries chan *keyQuery // nil while the index is parked
+
+	startTime, useTime time.Time
+	expiryTimer        *time.Timer // of a parked index
 
 	seed       maphash.Seed
+	partition  partition // as of startTime; its topic is nil if the catalog lacked the group
 	offsets    keyOffsets
 	removals   removalTimes
 	nextOffset int64 // of the committed reads
@@ -143,19 +149,15 @@ func (s *Server) queueKeyQuery(group ids.Group, query *keyQuery) error {
 	defer s.keyIndexes.mutex.Unlock()
 	index := s.keyIndexes.byGroup[group]
 	if index == nil {
-		var topic string // stays empty while the catalog lacks the group
-		if placement := s.node.GetCatalog().Groups[group]; placement != nil {
-			topic = placement.Topic
-		}
-		offsets := keyOffsets{server: s, share: s.keyIndexes.joinShare(topic), isOptional: query.isOptional}
-		index = &keyIndex{server: s, group: group, seed: maphash.MakeSeed(), offsets: offsets}
-		if !index.offsets.reserveBytes(keyIndexOverheadBytes) {
-			s.keyIndexes.leaveShare(offsets.share)
+		if index = s.newKeyIndex(group, query); index == nil {
 			return errKeyIndexMemory
 		}
-		index.queries, index.offsets.entries = make(chan *keyQuery, maxQueuedKeyCount), map[uint64]keyEntry{}
 		s.keyIndexes.byGroup[group] = index
-		go index.run()
+	}
+	if index.queries == nil {
+		if err := index.startGoroutine(); err != nil {
+			return err
+		}
 	}
 	select {
 	case index.queries <- query:
@@ -163,6 +165,50 @@ func (s *Server) queueKeyQuery(group ids.Group, query *keyQuery) error {
 	default:
 		return errKeyQueueFull
 	}
+}
+
+// newKeyIndex requires the mutex. It returns nil if there is no memory.
+func (s *Server) newKeyIndex(group ids.Group, query *keyQuery) *keyIndex {
+	x := &keyIndex{server: s, group: group, seed: maphash.MakeSeed(), startTime: time.Now(), useTime: time.Now()}
+	var topicName string // stays empty while the catalog lacks the group
+	if catalog := s.node.GetCatalog(); catalog.Groups[group] != nil {
+		topicName = catalog.Groups[group].Topic
+		if topic := catalog.Topics[topicName]; topic != nil {
+			x.partition = partition{topic, slices.Index(topic.Groups, group)}
+		}
+	}
+	isOptional := !x.needsMappedKeys(query)
+	x.offsets = keyOffsets{server: s, share: s.keyIndexes.joinShare(topicName), isOptional: isOptional, entries: map[uint64]keyEntry{}}
+	if x.offsets.reserveBytes(keyIndexOverheadBytes, isOptional) || isOptional && x.offsets.reserveOnDemandIndex() {
+		return x
+	}
+	s.keyIndexes.leaveShare(x.offsets.share)
+	return nil
+}
+
+// startGoroutine requires the mutex.
+func (x *keyIndex) startGoroutine() error {
+	if indexes := &x.server.keyIndexes; x.offsets.isOnDemand {
+		if indexes.runningOnDemandCount == maxRunningOnDemandCount {
+			if x.expiryTimer == nil { // It has never run.
+				x.releaseMemory()
+			}
+			return errOnDemandIndexesBusy
+		}
+		indexes.runningOnDemandCount++
+	}
+	x.queries = make(chan *keyQuery, maxQueuedKeyCount)
+	go x.run()
+	return nil
+}
+
+// hashKey returns a hash whose lowest bit is the keyClass.
+func (x *keyIndex) hashKey(key []byte) uint64 {
+	class := misplacedKey
+	if x.partition.topic != nil && isKeyMapped(x.partition, key) {
+		class = mappedKey
+	}
+	return maphash.Bytes(x.seed, key)&^1 | uint64(class)
 }
 
 func (s *Server) reserveKeyIndexBytes(byteCount, maxUsedBytes int64) bool {
@@ -174,18 +220,22 @@ func (s *Server) reserveKeyIndexBytes(byteCount, maxUsedBytes int64) bool {
 	return false
 }
 
-// run answers each query after a linearizable read that began after its arrival. Concurrent queries share that read.
 func (x *keyIndex) run() {
-	defer x.drop()
-	startTime, useTime, interval := time.Now(), time.Now(), minKeyIndexInterval
-	for !x.isExpired(startTime, useTime) && !x.offsets.mustYield() {
+	if !x.serveQueries() {
+		x.drop()
+	}
+}
+
+// serveQueries answers each query after a linearizable read that began after its arrival. Concurrent queries share that read.
+func (x *keyIndex) serveQueries() (isParked bool) {
+	for interval := minKeyIndexInterval; !x.isExpired(); {
 		var queries []*keyQuery
 		select {
 		case <-x.server.stopContext.Done():
-			return
+			return false
 		case <-time.After(interval):
 		case query := <-x.queries:
-			queries, useTime = append(x.takeQueries(), query), time.Now()
+			queries, x.useTime = append(x.takeQueries(), query), time.Now()
 		}
 		previousOffset := x.unstable.nextOffset
 		err := x.promoteIfRequired(queries)
@@ -196,18 +246,27 @@ func (x *keyIndex) run() {
 			query.result <- x.answerQuery(query.key, err)
 		}
 		if errors.Is(err, errKeyIndexDropped) || errors.Is(err, node.ErrNotLeader) || errors.Is(err, node.ErrUnknownGroup) {
-			return
+			return false
+		}
+		if x.offsets.isOnDemand && x.tryPark() {
+			return true
 		}
 		if interval = min(2*interval, maxKeyIndexInterval); x.unstable.nextOffset != previousOffset {
 			interval = minKeyIndexInterval
 		}
 	}
+	return false
 }
 
-// promoteIfRequired ends an optional index's lower limit at its first other query. A partial one must be built again.
+// needsMappedKeys also holds for an optional query whose sender has considered fewer partitioners or partition counts.
+func (x *keyIndex) needsMappedKeys(query *keyQuery) bool {
+	return !query.isOptional || getKeyClass(x.hashKey(query.key)) == mappedKey
+}
+
+// promoteIfRequired ends an optional index's lower limit at its first other query. One that has omitted a key must be built again.
 func (x *keyIndex) promoteIfRequired(queries []*keyQuery) error {
-	if x.offsets.isOptional && slices.ContainsFunc(queries, func(query *keyQuery) bool { return !query.isOptional }) {
-		if x.offsets.isOptional = false; x.isPartial() {
+	if x.offsets.isOptional && slices.ContainsFunc(queries, x.needsMappedKeys) {
+		if x.offsets.isOptional = false; x.offsets.isOnDemand || x.offsets.omittedEnds[mappedKey] > 0 {
 			return errKeyIndexDropped
 		}
 	}
@@ -218,16 +277,20 @@ func (k *keyIndexes) isContended() bool {
 	return time.Since(time.Unix(0, k.refusalTime.Load())) < contendedKeyIndexLifetime
 }
 
-func (x *keyIndex) isExpired(startTime, useTime time.Time) bool {
-	indexes := &x.server.keyIndexes
-	isContended := indexes.isContended()
-	if x.offsets.isOptional {
-		return isContended || time.Since(useTime) > keyIndexLifetime || x.isPartial() && time.Since(startTime) > keyIndexLifetime
+func (x *keyIndex) isExpired() bool {
+	indexes, k := &x.server.keyIndexes, &x.offsets
+	age, idleTime := time.Since(x.startTime), time.Since(x.useTime)
+	switch {
+	case idleTime > keyIndexLifetime:
+		return true
+	case k.isOnDemand && k.reservedCount == 0 && !x.isPartial(misplacedKey): // It would free nothing that is worth another scan.
+		return false
+	case k.mustYield() || indexes.isContended() && (idleTime > contendedKeyIndexLifetime || k.isOptional && !k.isOnDemand):
+		return true
 	}
 	// A partial index that is built again gets the memory that others have released.
-	mayGrow := indexes.usedBytes.Load() < x.server.config.Limits.KeyIndexBytes/4*3 && time.Since(startTime) > contendedKeyIndexLifetime
-	return time.Since(useTime) > keyIndexLifetime || isContended && time.Since(useTime) > contendedKeyIndexLifetime ||
-		x.isPartial() && (mayGrow || time.Since(startTime) > keyIndexLifetime)
+	mayGrow := indexes.usedBytes.Load() < x.server.config.Limits.KeyIndexBytes/4*3 && age > contendedKeyIndexLifetime
+	return (x.isPartial(misplacedKey) || !k.isOptional && x.isPartial(mappedKey)) && (mayGrow || age > keyIndexLifetime)
 }
 
 func (x *keyIndex) takeQueries() (queries []*keyQuery) {
@@ -241,31 +304,45 @@ func (x *keyIndex) drop() {
 	indexes := &x.server.keyIndexes
 	indexes.mutex.Lock()
 	defer indexes.mutex.Unlock()
-	delete(indexes.byGroup, x.group)
-	x.resetUnstableKeys()
-	x.offsets.releaseBytes(keyIndexOverheadBytes + indexedKeyBytes*x.offsets.reservedCount)
-	indexes.leaveShare(x.offsets.share)
+	if x.releaseMemory(); x.offsets.isOnDemand {
+		indexes.runningOnDemandCount--
+	}
 	for _, query := range x.takeQueries() {
 		query.result <- newKeyRefusal(errKeyIndexDropped)
 	}
 }
 
-// isPartial reports whether the log may hold a key that the index lacks.
-func (x *keyIndex) isPartial() bool { return x.offsets.omittedEnd > x.position.LogStart }
+// releaseMemory requires the mutex.
+func (x *keyIndex) releaseMemory() {
+	indexes, overheadBytes := &x.server.keyIndexes, int64(keyIndexOverheadBytes)
+	if x.offsets.isOnDemand {
+		overheadBytes = onDemandIndexBytes
+	}
+	if x.expiryTimer != nil {
+		x.expiryTimer.Stop()
+	}
+	delete(indexes.byGroup, x.group)
+	x.resetUnstableKeys()
+	x.offsets.releaseBytes(overheadBytes + indexedKeyBytes*x.offsets.reservedCount)
+	indexes.leaveShare(x.offsets.share)
+}
+
+// isPartial reports whether the log may hold a key of class that the index lacks.
+func (x *keyIndex) isPartial(class keyClass) bool {
+	return x.offsets.omittedEnds[class] > x.position.LogStart
+}
 
 func (x *keyIndex) answerQuery(key []byte, readErr error) keyAnswer {
 	if readErr != nil {
 		return newKeyRefusal(readErr)
 	}
-	hash, offset := maphash.Bytes(x.seed, key), int64(noKeyOffset)
+	hash, offset := x.hashKey(key), int64(noKeyOffset)
 	entry, isIndexed := x.offsets.entries[hash]
 	if isIndexed {
 		offset = entry.getOffset()
 	}
-	if !isIndexed && x.isPartial() || x.unstable.omittedEnd > max(offset+1, x.nextOffset) {
-		if !x.offsets.isOptional {
-			x.server.keyIndexes.refusalTime.Store(time.Now().UnixNano())
-		}
+	if !isIndexed && x.isPartial(getKeyClass(hash)) || x.unstable.omittedEnd > max(offset+1, x.nextOffset) {
+		x.server.keyIndexes.refusalTime.Store(time.Now().UnixNano())
 		return newKeyRefusal(errKeyIndexMemory)
 	}
 	response := groupResponse{offset: offset, position: x.position, removalTimeMillis: new(x.removals.getMaxTimestamp(offset))}
@@ -386,6 +463,6 @@ func (x *keyIndex) visitBatches(chunks [][]byte, visit func(batch.Batch) error) 
 
 func (x *keyIndex) addRecord(record batch.KeyedRecord) {
 	if record.Key != nil {
-		x.offsets.addEntry(maphash.Bytes(x.seed, record.Key), newKeyEntry(record.Offset, record.IsTombstone))
+		x.offsets.addEntry(x.hashKey(record.Key), newKeyEntry(record.Offset, record.IsTombstone))
 	}
 }

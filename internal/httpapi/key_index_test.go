@@ -1,7 +1,9 @@
 package httpapi
 
 import (
-	"errors"
+	"encoding/binary"
+	"fmt"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,7 +13,6 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/controller"
-	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
 	"pacelog/internal/version"
@@ -165,16 +166,13 @@ func TestLatestRecordIsNoValueThatARecordInAnUnrelatedPartitionHasReplaced(t *te
 	server.sendGet("/v1/topics/fleet/latest?key=copied").requireError(errAmbiguousKey, "partition 8")
 }
 
-// A request that names the partitioner reads only where that puts the key.
 func TestLatestRecordUnderANamedPartitionerIsNoValueThatWasReplacedElsewhere(t *testing.T) {
-	_, server := startScriptedLog(t, Limits{KeyIndexBytes: 16 << 20})
-	server.sendPost("/v1/topics/fleet/records?key=copied", "replaced").requireOK()
-	server.sendPost("/v1/topics/fleet/records?key=copied&partition=7", "latest").requireOK()
-	var err error
-	if strings.Contains(server.sendGet("/v1/topics/fleet/latest?key=copied&partitioner=murmur2").body, `"value":"replaced"`) {
-		err = errors.New("the lookup returns the replaced value")
+	for _, partition := range []int{7, mapKeyByCRC32([]byte("copied"), 100)} {
+		_, server := startScriptedLog(t, Limits{KeyIndexBytes: 16 << 20})
+		server.sendPost("/v1/topics/fleet/records?key=copied", "replaced").requireOK()
+		server.sendPost(fmt.Sprintf("/v1/topics/fleet/records?key=copied&partition=%d", partition), "latest").requireOK()
+		server.sendGet("/v1/topics/fleet/latest?key=copied&partitioner=murmur2").requireError(errAmbiguousKey, fmt.Sprintf("not older in partition %d", partition))
 	}
-	expectedtest.RequireFailure(t, err, "returns the replaced value")
 }
 
 // The search of the unrelated partitions must neither fail for their indexes, nor take the memory of later lookups.
@@ -187,4 +185,122 @@ func TestIndexesOfUnrelatedPartitionsFailNoLookup(t *testing.T) {
 		leader.sendPost("/v1/topics/fleet/records?key="+key, "value").requireOK()
 		follower.sendGet("/v1/topics/fleet/latest?key=" + key).requireOK()
 	}
+}
+
+// startFullPartition fills the indexes' memory with keys of class in partition 7, after the lookups of the key "copied" with queries.
+func startFullPartition(t *testing.T, class keyClass, queries ...string) (leader, follower testServer) {
+	cluster := newFakeCluster(t)
+	cluster.Execute(controller.Command{FinalizeUpgrade: new(version.Cluster5)})
+	target := partition{cluster.GetCatalog().Topics["fleet"], 7}
+	limitBytes := int64(len(target.topic.Groups))*keyIndexOverheadBytes + 2*indexedKeyBytes
+	leader = cluster.startServer(1, Config{Limits: Limits{KeyIndexBytes: limitBytes}})
+	follower = cluster.startServer(2, Config{})
+	leader.sendPost("/v1/topics/fleet/records?key=copied", "replaced").requireOK()
+	for _, query := range queries {
+		follower.sendGet("/v1/topics/fleet/latest?key=copied" + query) // It builds the indexes, whatever it finds.
+	}
+	var records []batch.Record
+	for index := uint32(0); int64(len(records)) < limitBytes/indexedKeyBytes; index++ {
+		if key := binary.BigEndian.AppendUint32(nil, index); isKeyMapped(target, key) == (class == mappedKey) {
+			records = append(records, batch.Record{Key: key, Value: []byte("value")})
+		}
+	}
+	leader.config.Node.Append(&node.AppendRequest{Group: target.getGroup(), Batch: batch.Build(records), Done: func(node.AppendResult) {}})
+	absentKey := "a"
+	for isKeyMapped(target, []byte(absentKey)) != (class == mappedKey) {
+		absentKey += "a"
+	}
+	follower.sendGet("/v1/topics/fleet/latest?partition=7&key="+absentKey).requireError(errOverloaded, "memory-limit")
+	return leader, follower
+}
+
+// ownPartitionQueries index only the partitions that the two partitioners select for the key "copied".
+var ownPartitionQueries = []string{
+	fmt.Sprint("&partition=", mapKey([]byte("copied"), 100)), fmt.Sprint("&partition=", mapKeyByCRC32([]byte("copied"), 100)),
+}
+
+func TestFullIndexOfAnUnrelatedPartitionFailsNoLookup(t *testing.T) {
+	for _, queries := range [][]string{{""}, ownPartitionQueries} {
+		_, follower := startFullPartition(t, mappedKey, queries...)
+		follower.sendGet("/v1/topics/fleet/latest?key=copied").requireOK()
+	}
+}
+
+func TestFullIndexOfAnUnrelatedPartitionHidesNoNewerRecord(t *testing.T) {
+	for _, class := range []keyClass{mappedKey, misplacedKey} {
+		leader, follower := startFullPartition(t, class, ownPartitionQueries...)
+		leader.sendPost("/v1/topics/fleet/records?key=copied&partition=7", "latest").requireOK()
+		follower.sendGet("/v1/topics/fleet/latest?key=copied").requireError(errOverloaded, "memory-limit")
+	}
+}
+
+func TestOnDemandIndexesFindAMisplacedKeyAndReleaseTheirMemory(t *testing.T) {
+	_, server := startScriptedLog(t, Limits{KeyIndexBytes: 12 * keyIndexOverheadBytes}) // of 100 partitions
+	server.sendPost("/v1/topics/fleet/records?key=copied", "replaced").requireOK()
+	server.sendGet("/v1/topics/fleet/latest?key=copied").requireOK()
+	server.sendPost("/v1/topics/fleet/records?key=copied&partition=99", "latest").requireOK()
+	server.sendGet("/v1/topics/fleet/latest?key=copied").requireError(errAmbiguousKey, "partition 99")
+	// The search reaches the partition of the other partitioner, which needs a complete index.
+	server.sendGet("/v1/topics/fleet/latest?key=absent&partitioner=murmur2").requireError(errUnknownKey, "has no value")
+
+	indexes := &server.keyIndexes
+	var parked []*keyIndex
+	require.Eventually(t, func() bool {
+		indexes.mutex.Lock()
+		defer indexes.mutex.Unlock()
+		return indexes.runningOnDemandCount == 0
+	}, conditionTimeout, time.Millisecond)
+	indexes.mutex.Lock()
+	for _, index := range indexes.byGroup {
+		if index.queries == nil {
+			index.useTime, parked = time.Now().Add(-2*keyIndexLifetime), append(parked, index)
+		}
+	}
+	indexes.mutex.Unlock()
+	require.Greater(t, len(parked), 85)
+	usedBytes := indexes.usedBytes.Load()
+	for _, index := range parked {
+		index.dropIfParkedAndExpired()
+	}
+	require.LessOrEqual(t, indexes.usedBytes.Load(), usedBytes-int64(len(parked))*onDemandIndexBytes)
+}
+
+// outageNode reports that one group has no leader and no live voter.
+type outageNode struct {
+	*scriptedLogNode
+	offlineGroup atomic.Uint64
+}
+
+func (n *outageNode) GetGroupView(group ids.Group) node.GroupView {
+	if group == ids.Group(n.offlineGroup.Load()) {
+		return node.GroupView{Leader: ids.NoNode, Voters: []ids.Node{9}}
+	}
+	return n.scriptedLogNode.GetGroupView(group)
+}
+
+func (n *outageNode) IsNodeAlive(id ids.Node) bool { return id != 9 }
+
+func startOutageNode(t *testing.T) (*outageNode, testServer) {
+	cluster := newFakeCluster(t)
+	cluster.Execute(controller.Command{FinalizeUpgrade: new(version.Cluster5)})
+	n := &outageNode{scriptedLogNode: &scriptedLogNode{Node: fakeNode{cluster, 1}}}
+	return n, startTestServer(t, Config{Node: n, Limits: Limits{KeyIndexBytes: 16 << 20}})
+}
+
+func TestOfflinePartitionHidesNoNewerRecord(t *testing.T) {
+	n, server := startOutageNode(t)
+	server.sendPost("/v1/topics/fleet/records?key=copied", "replaced").requireOK()
+	server.sendPost("/v1/topics/fleet/records?key=copied&partition=7", "latest").requireOK()
+	n.offlineGroup.Store(uint64(n.GetCatalog().Topics["fleet"].Groups[7]))
+	require.Equal(t, http.StatusServiceUnavailable, server.sendGet("/v1/topics/fleet/latest?key=copied&timeout_ms=1000").status)
+}
+
+// The stopped nodes may have added a partition, and have acknowledged an append to it.
+func TestLatestRecordNeedsAConfirmedPartitionCountWhileTheMetadataGroupIsDown(t *testing.T) {
+	n, server := startOutageNode(t)
+	server.sendPost("/v1/topics/events/records?key=a", "old").requireOK()
+	n.offlineGroup.Store(uint64(ids.MetadataGroup))
+	n.isCatalogUnconfirmed.Store(true)
+	server.sendGet("/v1/topics/events/latest?key=a").requireError(errUnavailable, "partition count")
+	server.sendGet("/v1/topics/events/latest?key=a&partition=0").requireOK()
 }

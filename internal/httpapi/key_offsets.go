@@ -18,6 +18,16 @@ func (e keyEntry) getOffset() int64 { return int64(e >> 1) }
 
 func (e keyEntry) isTombstone() bool { return e&1 != 0 }
 
+// keyClass tells whether a default partitioner has ever put a key in the partition of an index.
+type keyClass uint64
+
+const (
+	mappedKey keyClass = iota
+	misplacedKey
+)
+
+func getKeyClass(hash uint64) keyClass { return keyClass(hash & 1) }
+
 // keyOffsets maps the hashes of keys to their entries, within the memory limit of all indexes.
 type keyOffsets struct {
 	server  *Server
@@ -25,26 +35,24 @@ type keyOffsets struct {
 	entries map[uint64]keyEntry
 	// reservedCount is the highest length of entries, because a map does not shrink.
 	reservedCount int64
-	// omittedEnd follows the last record that was left out for lack of memory. The entries that exist stay exact.
-	omittedEnd int64
+	// omittedEnds follow the last record of each keyClass that was left out for lack of memory. The entries that exist stay exact.
+	omittedEnds [2]int64
 	// The arguments of the last removeEntries that has scanned.
 	logStart, purgePoint int64
 	isOptional           bool // see optionalKeyQuery
+	isOnDemand           bool // see reserveOnDemandIndex
 }
 
 // addEntry takes the entries of a key in any order.
 func (k *keyOffsets) addEntry(hash uint64, entry keyEntry) {
 	previous, isIndexed := k.entries[hash]
-	switch {
+	switch class := getKeyClass(hash); {
 	case isIndexed:
 		entry = max(entry, previous)
-	case entry.getOffset() < k.omittedEnd: // An omitted record may replace it.
+	case entry.getOffset() < k.omittedEnds[class]: // An omitted record may replace it.
 		return
-	case int64(len(k.entries)) < k.reservedCount:
-	case k.reserveBytes(indexedKeyBytes):
-		k.reservedCount++
-	default:
-		k.omittedEnd = entry.getOffset() + 1
+	case !k.reserveEntry(class):
+		k.omittedEnds[class] = entry.getOffset() + 1
 		return
 	}
 	k.entries[hash] = entry
@@ -73,10 +81,25 @@ func (k *keyOffsets) removeEntries(logStart, purgePoint int64) (removedEnd int64
 	return removedEnd
 }
 
-// reserveBytes gives an optional index at most half of the memory, and none while another index lacks some.
-func (k *keyOffsets) reserveBytes(byteCount int64) bool {
+// reserveEntry takes a mapped key into an optional index only to spare the scan at its promotion, which one omission makes necessary.
+func (k *keyOffsets) reserveEntry(class keyClass) bool {
+	isOptional := k.isOptional && class == mappedKey
+	if isOptional && (k.isOnDemand || k.omittedEnds[mappedKey] > 0) {
+		return false
+	}
+	if int64(len(k.entries)) == k.reservedCount {
+		if !k.reserveBytes(indexedKeyBytes, isOptional) {
+			return false
+		}
+		k.reservedCount++
+	}
+	return true
+}
+
+// reserveBytes gives optional state at most half of the memory, and none while an index lacks some.
+func (k *keyOffsets) reserveBytes(byteCount int64, isOptional bool) bool {
 	indexes, maxBytes := &k.server.keyIndexes, k.server.config.Limits.KeyIndexBytes
-	if k.isOptional && (indexes.usedBytes.Load()+byteCount > maxBytes/2 || indexes.isContended()) {
+	if isOptional && (indexes.usedBytes.Load()+byteCount > maxBytes/2 || indexes.isContended()) {
 		return false
 	}
 	if !k.server.reserveKeyIndexBytes(byteCount, maxBytes) && !k.reserveWithinShare(byteCount) {

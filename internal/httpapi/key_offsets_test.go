@@ -23,7 +23,7 @@ func TestKeyOffsetsReleaseTheMemoryOfRemovedRecords(t *testing.T) {
 			}
 			offsets.addEntry(uint64(offset), newKeyEntry(offset, isTombstone))
 		}
-		require.Zero(t, offsets.omittedEnd, name)
+		require.Zero(t, offsets.omittedEnds, name)
 		require.Contains(t, offsets.entries, uint64(10*capacity-capacity/2), name)
 		require.EqualValues(t, 10*capacity, offsets.removeEntries(10*capacity, 10*capacity), name)
 		require.Zero(t, server.keyIndexes.usedBytes.Load(), name)

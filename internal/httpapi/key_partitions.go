@@ -25,12 +25,22 @@ func listKeyPlacements(topic *controller.Topic, key []byte, partitioner string) 
 			placement = append(placement, mapKey(key, groupCount))
 		}
 		if partitioner != murmur2Partitioner {
-			placement = append(placement, int(crc32.ChecksumIEEE(key))%groupCount)
+			placement = append(placement, mapKeyByCRC32(key, groupCount))
 		}
 		placements = append(placements, placement)
 	}
 	return placements
 }
+
+// isKeyMapped reports whether listKeyPlacements has target for anyPartitioner. It allocates nothing.
+func isKeyMapped(target partition, key []byte) bool {
+	isMapped := func(groupCount int) bool {
+		return mapKey(key, groupCount) == target.index || mapKeyByCRC32(key, groupCount) == target.index
+	}
+	return isMapped(len(target.topic.Groups)) || slices.ContainsFunc(target.topic.PreviousGroupCounts, isMapped)
+}
+
+func mapKeyByCRC32(key []byte, groupCount int) int { return int(crc32.ChecksumIEEE(key)) % groupCount }
 
 // listKeyPartitions returns each partition of placements once, oldest first.
 func listKeyPartitions(placements []keyPlacement) (indexes []int) {

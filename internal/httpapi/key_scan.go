@@ -3,13 +3,11 @@ package httpapi
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"pacelog/internal/controller"
-	"pacelog/internal/ids"
 )
 
 const (
@@ -23,7 +21,7 @@ const (
 // does. emptyPartitions have been searched already. Partitions have no order here, so a value is the answer only if no other
 // partition has or may have had a record of the key. It leaves c.target at the partition of the result.
 func (c *cursor) scanPartitions(ctx context.Context, topic *controller.Topic, key []byte, emptyPartitions []keyCandidate) (latestRecord, *apiError) {
-	states, failure := c.findKeyStates(ctx, topic, key, emptyPartitions, false)
+	states, failure := c.findKeyStates(ctx, topic, key, emptyPartitions)
 	if failure != nil {
 		return latestRecord{}, failure
 	}
@@ -55,10 +53,9 @@ func (c *cursor) scanPartitions(ctx context.Context, topic *controller.Topic, ke
 }
 
 // checkUnmappedPartitions refuses newest, which is the key's newest record in the searched partitions, if a producer has put
-// one that is not older elsewhere. A partition that cannot answer is left out, because it would fail the lookups of all keys.
-// It moves c.target if it reads a record.
+// one that is not older elsewhere. It moves c.target if it reads a record.
 func (c *cursor) checkUnmappedPartitions(ctx context.Context, topic *controller.Topic, key []byte, searched []keyCandidate, newest keyCandidate) *apiError {
-	states, failure := c.findKeyStates(ctx, topic, key, searched, true)
+	states, failure := c.findKeyStates(ctx, topic, key, searched)
 	if failure != nil {
 		return failure
 	}
@@ -70,32 +67,16 @@ func (c *cursor) checkUnmappedPartitions(ctx context.Context, topic *controller.
 		if other, failure := c.readLatestRecord(ctx, key); failure != nil {
 			return failure
 		} else if other.hasRecord && other.timestampMillis >= newest.timestampMillis {
-			return newError(errAmbiguousKey, "key %s of topic %q has a record in partition %d, and one that is not older in partition %d, which no partitioner selects; give partition (--group)",
+			return newError(errAmbiguousKey, "key %s of topic %q has a record in partition %d, and one that is not older in partition %d, which no partitioner of the request selects; give partition (--group)",
 				quoteInput(string(key)), topic.Name, newest.index, index)
 		}
 	}
 	return nil
 }
 
-// isKeyIndexFull compares the message, because the answer of another node has one code for every overload.
-func isKeyIndexFull(failure *apiError) bool {
-	return strings.Contains(failure.message, errKeyIndexMemory.Error())
-}
-
-// isGroupOffline tells a lost majority from an election.
-func (s *Server) isGroupOffline(group ids.Group) bool {
-	view, aliveCount := s.config.Node.GetGroupView(group), 0
-	for _, voter := range view.Voters {
-		if s.config.Node.IsNodeAlive(voter) {
-			aliveCount++
-		}
-	}
-	return len(view.Voters) > 0 && 2*aliveCount <= len(view.Voters)
-}
-
 // findKeyStates asks the index of each partition that known lacks, all within c.timeout. It reads no record, so one that
-// counts for hasRecord may have been removed. With skipsUnanswerable, a partition that is offline or whose index is full has no record.
-func (c *cursor) findKeyStates(ctx context.Context, topic *controller.Topic, key []byte, known []keyCandidate, skipsUnanswerable bool) ([]keyState, *apiError) {
+// counts for hasRecord may have been removed.
+func (c *cursor) findKeyStates(ctx context.Context, topic *controller.Topic, key []byte, known []keyCandidate) ([]keyState, *apiError) {
 	states, deadline := make([]keyState, len(topic.Groups)), time.Now().Add(c.timeout)
 	var nextIndex atomic.Int64
 	var firstFailure atomic.Pointer[apiError]
@@ -110,18 +91,13 @@ func (c *cursor) findKeyStates(ctx context.Context, topic *controller.Topic, key
 					states[index] = known[knownIndex].keyState
 					continue
 				}
-				if skipsUnanswerable && c.server.isGroupOffline(topic.Groups[index]) {
-					continue
-				}
 				worker.target, worker.timeout = partition{topic, index}, time.Until(deadline)
 				if worker.timeout <= 0 || ctx.Err() != nil {
 					firstFailure.CompareAndSwap(nil, newError(errUnavailable, "the search of all %d partitions of topic %q has reached timeout_ms; retry, or give partition (--group)", len(states), topic.Name))
 					return
 				}
-				response, failure := worker.findKeyOffset(ctx, key, skipsUnanswerable)
-				if failure != nil && skipsUnanswerable && isKeyIndexFull(failure) {
-					continue
-				} else if failure != nil {
+				response, failure := worker.findKeyOffset(ctx, key, true)
+				if failure != nil {
 					firstFailure.CompareAndSwap(nil, failure)
 					return
 				}

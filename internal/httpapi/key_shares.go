@@ -36,7 +36,7 @@ func (s *Server) getEqualKeyIndexBytes() int64 {
 // reserveWithinShare follows a refusal. The bound of twice the limit applies until the other topics have yielded.
 func (k *keyOffsets) reserveWithinShare(byteCount int64) bool {
 	s := k.server
-	return !k.isOptional && s.keyIndexes.shareCount.Load() > 1 && k.share.usedBytes.Load()+byteCount <= s.getEqualKeyIndexBytes() &&
+	return s.keyIndexes.shareCount.Load() > 1 && k.share.usedBytes.Load()+byteCount <= s.getEqualKeyIndexBytes() &&
 		s.reserveKeyIndexBytes(byteCount, 2*s.config.Limits.KeyIndexBytes)
 }
 

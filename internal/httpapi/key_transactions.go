@@ -1,10 +1,6 @@
 package httpapi
 
-import (
-	"hash/maphash"
-
-	"pacelog/internal/batch"
-)
+import "pacelog/internal/batch"
 
 // Committed reads end at the first open transaction. An index reads the rest of the log without isolation: a plain record
 // counts at once, and those of a transaction at its commit marker. The committed reads pass the same offsets again later,
@@ -60,7 +56,7 @@ func (x *keyIndex) addUnstableBatch(stored batch.Batch) error {
 	}
 	return stored.VisitKeys(func(record batch.KeyedRecord) {
 		if record.Key != nil {
-			x.addPendingEntry(transaction, maphash.Bytes(x.seed, record.Key), newKeyEntry(record.Offset, record.IsTombstone))
+			x.addPendingEntry(transaction, x.hashKey(record.Key), newKeyEntry(record.Offset, record.IsTombstone))
 		}
 	})
 }

@@ -1,0 +1,61 @@
+package httpapi
+
+import (
+	"fmt"
+	"time"
+
+	"pacelog/internal/node"
+)
+
+// A lookup asks each partition that no partitioner selects for its key, and such a partition usually has no misplaced key at all.
+// If the memory is too small for a complete index of each, it gets an on-demand index. That holds only misplaced keys, and has a
+// goroutine and a queue only while it has queries. Otherwise it is parked, and keyIndexes.mutex guards it.
+
+const (
+	// onDemandIndexBytes is charged for an on-demand index besides its entries.
+	onDemandIndexBytes = 1 << 10
+	// maxRunningOnDemandCount bounds the goroutines and queues, which are not charged.
+	maxRunningOnDemandCount = 256
+)
+
+var errOnDemandIndexesBusy = fmt.Errorf("%w: the leader is searching %d other partitions for keys; retry", node.ErrUnavailable, maxRunningOnDemandCount)
+
+// reserveOnDemandIndex may exceed the limit by a sixteenth, so that full indexes do not fail the lookups of the keys that they hold.
+func (k *keyOffsets) reserveOnDemandIndex() bool {
+	k.isOnDemand = k.server.reserveKeyIndexBytes(onDemandIndexBytes, k.server.config.Limits.KeyIndexBytes/16*17)
+	if k.isOnDemand {
+		k.share.usedBytes.Add(onDemandIndexBytes)
+	}
+	return k.isOnDemand
+}
+
+// tryPark ends the goroutine of an on-demand index, unless it has a query.
+func (x *keyIndex) tryPark() bool {
+	indexes := &x.server.keyIndexes
+	indexes.mutex.Lock()
+	defer indexes.mutex.Unlock()
+	if len(x.queries) > 0 {
+		return false
+	}
+	indexes.runningOnDemandCount--
+	x.queries, x.removals = nil, removalTimes{} // No optional query uses the times.
+	if x.expiryTimer == nil {
+		x.expiryTimer = time.AfterFunc(contendedKeyIndexLifetime, x.dropIfParkedAndExpired)
+	} else {
+		x.expiryTimer.Reset(contendedKeyIndexLifetime)
+	}
+	return true
+}
+
+func (x *keyIndex) dropIfParkedAndExpired() {
+	indexes := &x.server.keyIndexes
+	indexes.mutex.Lock()
+	defer indexes.mutex.Unlock()
+	switch {
+	case x.queries != nil || indexes.byGroup[x.group] != x:
+	case x.isExpired() || x.server.stopContext.Err() != nil:
+		x.releaseMemory()
+	default:
+		x.expiryTimer.Reset(contendedKeyIndexLifetime)
+	}
+}
