@@ -32,6 +32,12 @@ type appendResponse struct {
 	IsDuplicate bool  `json:"is_duplicate"`
 }
 
+// labeledAppendResponse also names the topic to which the offset belongs.
+type labeledAppendResponse struct {
+	*appendResponse
+	TopicID string `json:"topic_id"`
+}
+
 // appendRecord appends the request's body as one value, whatever its content type.
 func (s *Server) appendRecord(w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
 	return s.appendBody(w, r, principal, &valueFormat)
@@ -83,7 +89,7 @@ func (s *Server) appendBody(w http.ResponseWriter, r *http.Request, principal *a
 	return s.runWithConfirmedRefusal(r.Context(), operation, principal, func() *apiError {
 		response, failure := s.appendRecords(r.Context(), operation)
 		if failure == nil {
-			writeJSON(w, http.StatusOK, response)
+			writeJSON(w, http.StatusOK, &labeledAppendResponse{response, formatTopicID(operation.topic)})
 		}
 		return failure
 	})

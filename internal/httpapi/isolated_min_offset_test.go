@@ -1,11 +1,10 @@
 package httpapi
 
 import (
-	"fmt"
-	"net/http"
 	"testing"
 
-	"pacelog/internal/expectedtest"
+	"github.com/stretchr/testify/require"
+
 	"pacelog/internal/ids"
 )
 
@@ -13,15 +12,16 @@ func TestIsolatedNodeServesAnAppliedMinOffset(t *testing.T) {
 	const path = readPath + "?consistency=local&min_offset=0"
 	cluster := newFakeCluster(t)
 	server := cluster.startServer(1, Config{})
-	server.sendPost(appendPath, "v").requireOK()
-	server.sendGet(path).requireOK()
+	appended := decodeResponse[struct {
+		appendResponse
+		TopicID string `json:"topic_id"`
+	}](server.sendPost(appendPath, "v"))
 
 	cluster.confirmCatalog.Store(new(func() bool { return false }))
 	cluster.update(func() { cluster.leader = ids.NoNode })
 	cluster.arePeersSilent.Store(true)
-	var err error
-	if response := server.sendGet(path); response.status != http.StatusOK {
-		err = fmt.Errorf("status %d: %s", response.status, response.body)
-	}
-	expectedtest.RequireFailure(t, err, "no leader has confirmed")
+	require.Contains(t, server.sendGet(path+"&topic_id="+appended.TopicID).requireOK(), `"value":"v"`)
+	// The node sees the same if the offset is from a successor of its topic.
+	server.sendGet(path).requireError(errUnavailable, "no leader has confirmed")
+	server.sendGet(path+"&topic_id=0123456789abcdef0123456789abcdef").requireError(errUnavailable, "may not have loaded")
 }

@@ -138,7 +138,8 @@ paths:
       description: >-
         Linearizable within a partition. Without partition, it reads those of the partitioner for every partition count that
         the topic has had, and gives 409 ambiguous_key unless only one can have, or have had, the newest record.
-        If none has a record, it reads all others. A missing key or a tombstone gives 404 unknown_key.
+        It also searches all other partitions, and gives 409 if one has a record that is not older.
+        A missing key or a tombstone gives 404 unknown_key.
       parameters:
         - $ref: "#/components/parameters/topic"
         - {name: key, in: query, description: The key as text. This or key_base64 is required., schema: {type: string}}
@@ -346,7 +347,9 @@ components:
     min_offset:
       name: min_offset
       in: query
-      description: Answer only from a replica that has applied this offset, and wait up to timeout_ms for that.
+      description: >-
+        Answer only from a replica that has applied this offset, and wait up to timeout_ms for that. Without topic_id,
+        a leader must also confirm that the topic has not been deleted and created again.
       schema: {type: integer, format: int64, minimum: 0}
     encoding:
       name: encoding
@@ -365,12 +368,13 @@ components:
         application/json:
           schema:
             type: object
-            required: [partition, offset, record_count, is_duplicate]
+            required: [partition, offset, record_count, is_duplicate, topic_id]
             properties:
               partition: {type: integer}
               offset: {type: integer, format: int64, description: Of the first record.}
               record_count: {type: integer}
               is_duplicate: {type: boolean, description: An earlier attempt with this sequence and content wrote the records.}
+              topic_id: {$ref: "#/components/schemas/TopicID"}
     Error:
       description: A refusal or a failure.
       headers:

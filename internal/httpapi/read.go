@@ -37,7 +37,8 @@ var (
 
 // cursor reads a partition page by page.
 type cursor struct {
-	// needsConfirmation is set until a local read with min_offset knows that it has not read a deleted topic.
+	// needsConfirmation is set until a local read with min_offset knows that it has not read a deleted topic. With topic_id,
+	// the offset belongs to the topic that it reads.
 	needsConfirmation bool
 
 	server      *Server
@@ -127,7 +128,7 @@ func (s *Server) newCursor(w http.ResponseWriter, r *http.Request, principal *au
 	if topic, failure = s.findExpectedTopic(topic, expectedTopicID); failure != nil {
 		return nil, failure
 	}
-	c.needsConfirmation = c.consistency == node.Local && c.minLogEnd > 0
+	c.needsConfirmation = c.consistency == node.Local && c.minLogEnd > 0 && expectedTopicID == nil
 	c.target, failure = s.getIndexedPartition(topic, index)
 	return c, failure
 }

@@ -14,10 +14,10 @@ are promised otherwise.
 **Cost:** A local read with `min_offset` takes a read round. Without any leader it is refused while a node is silent,
 and served unconfirmed if the missing nodes have stopped.
 
-**Test:** `TestUnconfirmedTopicHasNoDescriptionAndNoMinOffset`. `TestIsolatedNodeServesNoDeletedTopic` is an expected
-failure, as is `TestIsolatedNodeServesAnAppliedMinOffset` for that refusal.
+**Why that stays:** An isolated node has one state whether or not the topic was recreated, so it must give one answer. A plain local read may be of any age, so it gets the records.
+A `min_offset` may come from the successor, so it gets the refusal.
 
-**Why both stay:** An isolated node has one state whether or not the topic was recreated, so it must give one answer.
-`TestIsolatedNodeServesAnAppliedMinOffset` demands records where a recreation would make them a wrong answer to a read of
-one's own write, so the refusal stays. `TestIsolatedNodeServesNoDeletedTopic` demands a refusal where
-`TestLocalReadsNeedNoLeader` demands records. A plain local read may be of any age, so the records stay.
+**A `min_offset` with its `topic_id`** has no such second history, but was refused too, and an append did not return that ID. It now does, and such a read needs no confirmation.
+Like any local read, it can return the records of its topic after a deletion that the node has missed. Each append's response has 46 more bytes.
+
+**Tests:** `TestUnconfirmedTopicHasNoDescriptionAndNoMinOffset`, `TestIsolatedNodeServesADeletedTopicOnlyToLocalReads`, `TestIsolatedNodeServesAnAppliedMinOffset`.
