@@ -282,3 +282,49 @@ The new tests of `kafka`, `httpapi`, `auth`, `backup`, `admin` and `loop` ran 15
 | `TestBackupReportsAForgottenNodeThatAPeerKnows` | [A bug of the node](bugs/bug-reopened-node-finds-its-port-in-use.md) | There |
 | `TestDelayedRequestUndoesNoLaterChangeOfUsers` | A connection without a first request is closed after 10 s | It sends a read first |
 | `checkTransactionTimeout` | Its second transaction had to commit within 3 s. Found by reading | It is repeated only if it has taken longer than that |
+
+## From 3cea2ba9 to 6c2fbbce
+
+A model that had not written the changes read every changed or removed line of the tests and their tools, for the whole range and for each commit.
+
+### Strictness restored
+
+All pass in the restored form.
+
+| Test | What it had lost |
+|---|---|
+| `TestLoadedOffsetsFitTheMemoryLimit` | It stopped being an expected failure with ten times the consumer groups. The old 100 run again, with 1 MiB for the server's own memory |
+| `TestRecoveryThatLosesAMarkerKeepsTheOutcomeOfEachTransaction`, `TestRecoveryHidesNoIntactRecordOfAnOpenTransactionThatCommits` | They waited for the final output, so an aborted record could show meanwhile. Every output must be a prefix of the final one |
+| `TestFullIndexOfAnUnrelatedPartitionFailsNoLookup` | It was replaced by a test without a full index. It is back, for keys that belong to the partition. With misplaced keys it had demanded [a wrong answer](bugs/bug-get-skips-partitions-that-cannot-answer.md) |
+| `TestWithheldOffsetRemovesOnlyAMemberThatAwaitsIt` | It was removed with its mechanism, and with it seven histories of rebalances. `TestMemberGetsTheOffsetOfItsDeletedTopicAfterAnyRebalance` has them |
+| `TestWriteOutlastsTheSendBufferOfAVerySlowLink` | It passes with a faked progress of the socket. `TestSocketReportsItsBacklogAndItsAcknowledgedBytes` checks the real one |
+| `TestPipelinedCommitsOfAClosedConnectionDoNotUndoALaterDeletion`, `...DoNotRecreateADeletedGroup` | They were reversed before 0.5.0. Restored, they failed, which [is fixed](bugs/bug-unread-commit-replaces-later-one.md#deletions). Their deletion now follows the commit by more than the kernel clock's tolerance |
+
+### Accepted
+
+| Change | Verdict |
+|---|---|
+| `TestStatusStaysHealthyWhileReplicasMove` starts its nodes in maintenance mode | The old test was wrong: a voter that has not loaded the catalog is a problem. The assertion still covers every move. The old form passed 9 of 9 runs since the status awaits new replicas |
+| `TestStatusWarnsOfExpiringAndInvalidCertificates` waits for a healthy status | Its subject is the warning. A loaded host makes a node report overload |
+| `TestStalledTailYieldsItsMemoryToARead` lets a read fail after a pause of 250 ms | That is the product's rule, and such a revocation does not count for the tail |
+| `TestStalledLoopBoundsBothEndsAndBuffersShrink` | The bulk lane's bound rose to 4 MiB on purpose. It also counts a third buffer |
+| `TestStalledProbeIsAFailureUnlessItsFileSystemWrites` has a backlog | Without one, a stall now counts after 10 s, which a new test bounds on both sides |
+| The scheduler's saturated backfill reports a wait | The engine does. The limits are the same |
+| `TestFullGroupRefusesRetriablyUntilItsMembersHaveRejoined` | The final refusal needs a round of heartbeats since that consumer's first attempt. The old one was the bug of a crashed member |
+| `TestUnrepeatableEndTxnCommitsAtANewCoordinator` asserts a refusal that was an expected failure | The front end now prevents that request after two seconds. The remainder is a known issue |
+| The member that was assigned a deleted topic is no longer removed at the undeletion | It gets its offset instead, and a successor still removes it |
+| An abandoned secondary keeps the incarnation, and a volume returns after a deletion | Reversed with their fixes. The simulator now excuses only gaps for the first, and the second must acknowledge no outdated append |
+| Two simulated tests enter their joint membership directly | The node no longer enters one before its leader may hand over. The assertions are the same |
+| `TestSplitCommitsOnlyTheRecordsBeforeEveryLostRange` | A range before the transaction no longer hides it. A recovery lowers the first offset instead, which the process tests cover |
+| `TestWipedServerActivatesABoundedNumberOfItsPeersReplicas` is skipped by `-short` | CI's long step runs it |
+| The catch-up model's producer window and scheduling delay | Only a benchmark sets them |
+| The batch's second poll, and its test, are removed | Together |
+| The other expected failures became ordinary tests | Their limits are the same or stricter, except as above |
+
+Of the tests that were reversed before 0.5.0, these were still unreviewed. A deletion that is unanswered is concurrent with a later commit, so either order is linearizable, and one whose close has arrived is cancelled.
+A command without a version that arrives late has the bytes of a new one. The nine former expected failures each demand opposite answers to equal requests, except three: two need a report that `acks=0` does not promise, and one the losses that version 3 did not store.
+
+### New tests that had not been seen to fail
+
+Each fails with its fix disabled: the four tests of bypass, visits, detached members and a wiped server, the one of an idle group with a gap, both of the placement's totals, and those of the shortlist,
+of idle replicas' memory (both halves), of the WAL's target and of the first elections. Two reductions of allocations had no test, and now have `TestSmallBufferIsReused` and `TestPlanAllocatesNothingForEachHeldGroup`.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,6 +44,18 @@ func recoverWithDamage(t *testing.T, c *testcluster.Cluster, duringOutage func()
 	c.MustRun("", "group", "recover", "events:0", "--force", "--accept-loss", "--forget-producers")
 }
 
+// waitForCommittedText waits until the topic events has the expected values. Every earlier output must be a prefix of them.
+func waitForCommittedText(t *testing.T, c *testcluster.Cluster, expected string) {
+	c.WaitUntil(fmt.Sprintf("the committed records are %q", expected), func(context.Context) error {
+		output := c.MustRun("", "consume", "events")
+		require.True(t, strings.HasPrefix(expected, output), "the output %q is not a prefix of %q", output, expected)
+		if output != expected {
+			return fmt.Errorf("the output is %q", output)
+		}
+		return nil
+	})
+}
+
 // Without its marker, the first transaction seems to include the records of the second.
 func TestRecoveryThatLosesAMarkerKeepsTheOutcomeOfEachTransaction(t *testing.T) {
 	if testing.Short() {
@@ -65,6 +78,9 @@ func TestRecoveryThatLosesAMarkerKeepsTheOutcomeOfEachTransaction(t *testing.T) 
 			c.CreateTopic(api.CreateTopicRequest{Name: "events", GroupCount: 1, ReplicaCount: 1})
 			client := newTransactionalClient(c, "id", "events", kgo.TransactionTimeout(15*time.Minute))
 			runTransaction(t, client, test.first, "k=first")
+			if test.first == kgo.TryCommit {
+				waitForOutput(c, "first\n", "consume", "events")
+			}
 			writeTransaction(t, client, "k=second")
 			c.MustRun("plain\n", "produce", "events")
 			if !test.isSecondOpen {
@@ -73,16 +89,10 @@ func TestRecoveryThatLosesAMarkerKeepsTheOutcomeOfEachTransaction(t *testing.T) 
 			}
 			recoverWithoutFirstMarker(t, c, test.first)
 			if test.isSecondOpen {
-				c.WaitUntil("the first transaction ends", func(context.Context) error {
-					output := c.MustRun("", "consume", "events")
-					if require.NotContains(t, output, "second"); output != "first\n" {
-						return fmt.Errorf("the committed records are %q", output)
-					}
-					return nil
-				})
+				waitForCommittedText(t, c, "first\n")
 				require.NoError(t, client.EndTransaction(t.Context(), test.second))
 			}
-			waitForOutput(c, test.expectedCommittedText, "consume", "events")
+			waitForCommittedText(t, c, test.expectedCommittedText)
 		})
 	}
 }
@@ -127,12 +137,12 @@ func TestRecoveryHidesNoIntactRecordOfAnOpenTransactionThatCommits(t *testing.T)
 				return positions
 			})
 			if test.losesBegin && !test.commitsDuringOutage {
-				waitForOutput(c, test.expectedCommittedText, "consume", "events")
+				waitForCommittedText(t, c, test.expectedCommittedText)
 				require.Error(t, client.EndTransaction(t.Context(), kgo.TryCommit))
 			} else if !test.commitsDuringOutage {
 				require.NoError(t, client.EndTransaction(t.Context(), kgo.TryCommit))
 			}
-			waitForOutput(c, test.expectedCommittedText, "consume", "events")
+			waitForCommittedText(t, c, test.expectedCommittedText)
 		})
 	}
 }

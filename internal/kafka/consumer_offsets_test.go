@@ -169,7 +169,13 @@ func TestLoadedAssignmentsFitTheMemoryLimit(t *testing.T) {
 }
 
 func TestLoadedOffsetsFitTheMemoryLimit(t *testing.T) {
-	const groupCount, partitionCount, chargedBytesPerOffset = 1000, 200, 128 // a server without offsets takes 0.8 MB
+	require.NoError(t, checkLoadOfOffsets(t, 1000, 0))
+	require.NoError(t, checkLoadOfOffsets(t, 100, 1<<20)) // a server without offsets takes 0.8 MB
+}
+
+// checkLoadOfOffsets requires a load to keep at most fixedBytes and half of the bytes that the offsets are charged.
+func checkLoadOfOffsets(t *testing.T, groupCount, fixedBytes int) error {
+	const partitionCount, chargedBytesPerOffset = 200, 128
 	h := startHarness(t)
 	h.createTopic("wide", partitionCount, nil)
 	c := h.newConsumer()
@@ -182,7 +188,7 @@ func TestLoadedOffsetsFitTheMemoryLimit(t *testing.T) {
 		c.send(request)
 		requireCode(t, nil, c.finishCommit())
 	}
-	require.NoError(t, h.checkLoadedBytes(groupCount, groupCount*partitionCount*chargedBytesPerOffset))
+	return h.checkLoadedBytes(groupCount, groupCount*partitionCount*chargedBytesPerOffset+2*fixedBytes)
 }
 
 func TestSmallOffsetMetadataBeyondItsBudgetStaysInTheLog(t *testing.T) {

@@ -69,6 +69,59 @@ func TestSecondUndeletionDoesNotHideASuccessorFromItsMember(t *testing.T) {
 	requireCode(t, kerr.UnknownMemberID, c.sendHeartbeat())
 }
 
+func TestMemberGetsTheOffsetOfItsDeletedTopicAfterAnyRebalance(t *testing.T) {
+	for name, runBeforeDeletion := range map[string]func(*harness, *consumer){
+		"first OffsetFetch":   func(*harness, *consumer) {},
+		"earlier OffsetFetch": func(_ *harness, c *consumer) { c.requireOffset(7) },
+		"earlier commit":      func(_ *harness, c *consumer) { requireCode(c.t, nil, c.commit(7)) },
+		"new coordinator":     func(h *harness, c *consumer) { c.requireOffset(7); h.node.electLeader(1); c.requireOffset(7) },
+		"eager rebalance": func(_ *harness, c *consumer) {
+			c.requireOffset(7)
+			requireCode(c.t, nil, c.join().ErrorCode)
+			c.assignTopics(testTopic)
+		},
+		"cooperative rebalance": func(_ *harness, c *consumer) {
+			c.requireOffset(7)
+			request := c.newJoin()
+			request.Protocols[0].Metadata = (&kmsg.ConsumerMemberMetadata{
+				Version: 3, Topics: []string{testTopic},
+				OwnedPartitions: []kmsg.ConsumerMemberMetadataOwnedPartition{{Topic: testTopic, Partitions: []int32{0}}},
+			}).AppendTo(nil)
+			c.send(request)
+			requireCode(c.t, nil, c.finishJoin().ErrorCode)
+			c.assignTopics(testTopic)
+		},
+		"restart of a static member": func(_ *harness, c *consumer) {
+			// Unless the last partition is assigned, the restart causes a rebalance.
+			assignment := kmsg.ConsumerMemberAssignment{Topics: []kmsg.ConsumerMemberAssignmentTopic{{Topic: testTopic, Partitions: []int32{0, 1, 2}}}}
+			requireCode(c.t, nil, c.join().ErrorCode)
+			requireCode(c.t, nil, exchange[*kmsg.SyncGroupResponse](c.client, &kmsg.SyncGroupRequest{
+				Version: 5, Group: testGroup, Generation: c.generation, MemberID: c.memberID, InstanceID: c.instanceID,
+				GroupAssignment: []kmsg.SyncGroupRequestGroupAssignment{{MemberID: c.memberID, MemberAssignment: assignment.AppendTo(nil)}},
+			}).ErrorCode)
+			c.requireOffset(7)
+			c.joinWithTestTopic()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := startHarness(t)
+			c := h.newConsumer()
+			if name == "restart of a static member" {
+				c.instanceID = new("instance")
+			}
+			c.joinWithTestTopic()
+			requireCode(t, nil, c.commit(7))
+			requireCode(t, nil, c.join().ErrorCode)
+			c.assignTopics(testTopic)
+			runBeforeDeletion(h, c)
+			h.execute(undoableTestTopicDeletion)
+			c.requireOffset(7)
+			h.execute(testTopicUndeletion)
+			requireCode(t, nil, c.sendHeartbeat())
+		})
+	}
+}
+
 func TestMemberOfTheConsumerProtocolGetsTheOffsetOfItsDeletedTopic(t *testing.T) {
 	h := startHarness(t)
 	c := h.newProtocolConsumer("member")
