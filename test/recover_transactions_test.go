@@ -97,6 +97,40 @@ func TestRecoveryThatLosesAMarkerKeepsTheOutcomeOfEachTransaction(t *testing.T) 
 	}
 }
 
+func TestRecoveryKeepsACommitWithALostMarkerAfterLaterAborts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("recovers two clusters")
+	}
+	t.Parallel()
+	for name, abortsInThePartition := range map[string]bool{"of another producer": true, "of its producer in another topic": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{})
+			c.CreateTopic(api.CreateTopicRequest{Name: "events", GroupCount: 1, ReplicaCount: 1})
+			c.CreateTopic(api.CreateTopicRequest{Name: "other", GroupCount: 1})
+			client := newTransactionalClient(c, "id", "events", kgo.TransactionTimeout(15*time.Minute))
+			runTransaction(t, client, kgo.TryCommit, "k=first")
+			waitForOutput(c, "first\n", "consume", "events")
+			expectedText := "first\n"
+			if abortsInThePartition {
+				runTransaction(t, newTransactionalClient(c, "other", "events", kgo.TransactionTimeout(15*time.Minute)), kgo.TryAbort, "k=aborted")
+				runTransaction(t, client, kgo.TryCommit, "k=second")
+				expectedText += "second\n"
+			} else {
+				for _, outcome := range []kgo.TransactionEndTry{kgo.TryAbort, kgo.TryCommit} {
+					require.NoError(t, client.BeginTransaction())
+					require.NoError(t, client.ProduceSync(t.Context(), &kgo.Record{Topic: "other"}).FirstErr())
+					require.NoError(t, client.EndTransaction(t.Context(), outcome))
+				}
+			}
+			c.MustRun("plain\n", "produce", "events")
+			waitForOutput(c, expectedText+"plain\n", "consume", "events")
+			recoverWithoutFirstMarker(t, c, kgo.TryCommit)
+			waitForOutput(c, expectedText+"plain\n", "consume", "events")
+		})
+	}
+}
+
 // The transaction "second" is open during the outage. It must either fail to commit, or be visible.
 func TestRecoveryHidesNoIntactRecordOfAnOpenTransactionThatCommits(t *testing.T) {
 	if testing.Short() {

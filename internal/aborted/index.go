@@ -66,14 +66,6 @@ func (x *Index) DropBelow(offset int64) {
 	}
 }
 
-// GetEnd returns an offset above every aborted transaction, the dropped ones included.
-func (x *Index) GetEnd() int64 {
-	if len(x.Entries) == 0 {
-		return x.Start
-	}
-	return max(x.Start, x.Entries[len(x.Entries)-1].LastOffset+1)
-}
-
 // findFirstEntry returns the index of the first entry that ends at or after offset.
 func findFirstEntry(entries []Entry, offset int64) int {
 	return sort.Search(len(entries), func(index int) bool { return entries[index].LastOffset >= offset })

@@ -33,12 +33,13 @@ type Marker struct {
 	// OffsetCount is the distance from the transaction's first record in the group to the marker, or 0 if it has none.
 	OffsetCount int64
 	Page        []byte // of the index of aborted transactions; usually empty
-	// AbortDistance is the distance from the group's previous abort, or from offset -1, to the marker. It is 0 if unknown.
+	// AbortDistance is at most the distance from the producer's previous abort in the group, or from offset -1, to the marker.
+	// It is 0 if unknown.
 	AbortDistance int64
 }
 
-// HasNoAbortSince reports whether the marker at markerOffset proves that each marker between startOffset and itself was a
-// commit, even if a recovery has lost some.
+// HasNoAbortSince reports whether the marker at markerOffset proves that each marker of its producer between startOffset and
+// itself was a commit, even if a recovery has lost some.
 func (m *Marker) HasNoAbortSince(startOffset, markerOffset int64) bool {
 	return m.AbortDistance > 0 && markerOffset-m.AbortDistance < startOffset
 }

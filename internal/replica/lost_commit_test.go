@@ -78,17 +78,58 @@ func TestSplitCommitsOnlyTheRecordsBeforeEveryLostRange(t *testing.T) {
 	}
 }
 
-func TestAbortOfAnotherProducerDoesNotHideATransactionWithALostMarker(t *testing.T) {
+// scanAroundForeignAborts commits two transactions of producer 7, between which abortCount other producers abort one each.
+// It returns an error if the first counts as aborted without its marker.
+func scanAroundForeignAborts(t *testing.T, abortCount int, startsNewTerm bool) error {
 	h := newLeader(t)
 	h.ProposeClusterVersion(version.Cluster6)
-	for _, transaction := range []Transaction{{"id", 7, 0, 1}, {"other", 8, 0, 1}, {"id", 7, 0, 2}} {
-		require.NoError(t, h.ProposeBegin(transaction, testPageLength))
-		require.NoError(t, h.appendTransactional(transaction.ProducerID, int32(transaction.Serial-1)).Err)
-		h.commitMarker(transaction, transaction.ID == "id")
+	h.runTransaction(t, Transaction{"id", 7, 0, 1}, true)
+	for index := range abortCount {
+		h.runTransaction(t, Transaction{"other", int64(8 + index), 0, 1}, false)
 	}
-	var err error
-	if slices.ContainsFunc(h.scanWithoutFirstMarker(t), func(entry aborted.Entry) bool { return entry.ProducerID == 7 }) {
-		err = errors.New("the committed transaction counts as aborted")
+	if startsNewTerm {
+		h.NewLeaderEntry(raft.Cause{})
 	}
-	expectedtest.RequireFailure(t, err, "counts as aborted")
+	h.runTransaction(t, Transaction{"id", 7, 0, 2}, true)
+	if slices.ContainsFunc(h.scanWithoutFirstMarker(t), func(entry aborted.Entry) bool { return entry.FirstOffset == 0 }) {
+		return errors.New("the committed transaction counts as aborted")
+	}
+	return nil
+}
+
+func (h *testHost) runTransaction(t *testing.T, transaction Transaction, isCommit bool) {
+	require.NoError(t, h.ProposeBegin(transaction, testPageLength))
+	require.NoError(t, h.appendTransactional(transaction.ProducerID, int32(transaction.Serial-1)).Err)
+	h.commitMarker(transaction, isCommit)
+}
+
+func TestAbortOfAnotherProducerDoesNotHideATransactionWithALostMarker(t *testing.T) {
+	t.Run("one abort", func(t *testing.T) { require.NoError(t, scanAroundForeignAborts(t, 1, false)) })
+	t.Run("one abort in an earlier term", func(t *testing.T) { require.NoError(t, scanAroundForeignAborts(t, 1, true)) })
+	t.Run("a page of aborts", func(t *testing.T) { require.NoError(t, scanAroundForeignAborts(t, maxRecentAbortCount, false)) })
+}
+
+func TestPageOfForeignAbortsDoesNotHideATransactionWithALostMarker(t *testing.T) {
+	expectedtest.RequireFailure(t, scanAroundForeignAborts(t, testPageLength+1, true), "counts as aborted")
+}
+
+// The producer's own abort has left the leader's list, or is in a page when the term starts.
+func TestMarkerNeverOmitsAnAbortOfItsProducer(t *testing.T) {
+	for _, abortCount := range []int{0, 1, testPageLength + 1, maxRecentAbortCount + 1} {
+		for _, startsNewTerm := range []bool{false, true} {
+			h := newLeader(t)
+			h.ProposeClusterVersion(version.Cluster6)
+			h.runTransaction(t, Transaction{"id", 7, 0, 1}, false)
+			for index := range abortCount {
+				h.runTransaction(t, Transaction{"other", int64(8 + index), 0, 1}, false)
+			}
+			if startsNewTerm {
+				h.NewLeaderEntry(raft.Cause{})
+			}
+			h.runTransaction(t, Transaction{"id", 7, 0, 2}, true)
+			end := h.GetState().NextOffset
+			marker := h.GetBatchesInMemory(segment.Range{Start: end - 1, End: end}, 1<<20)[0].Data.DecodeMarker()
+			require.False(t, marker.HasNoAbortSince(0, end-1), "abortCount %d, startsNewTerm %t", abortCount, startsNewTerm)
+		}
+	}
 }

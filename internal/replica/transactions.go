@@ -164,22 +164,23 @@ func (r *Replica) applyBegin(entry *raft.Entry) {
 type proposedTransactions struct {
 	open      openTable
 	pageIndex uint64 // of the last marker with a page
-	abortEnd  int64  // is above every abort
+	aborts    recentAborts
 }
 
 func (t *proposedTransactions) addBatch(data batch.Batch) {
 	if t.open.addBatch(data); data.IsControl() && !data.IsCommitMarker() {
-		t.abortEnd = data.GetNextOffset()
+		t.aborts.addAbort(data.GetProducerID(), data.GetNextOffset())
 	}
 }
 
 func (t *proposedTransactions) applyBegin(entry *raft.Entry) {
-	_, abortedOffsets := t.open.applyBegin(entry)
-	t.abortEnd = max(t.abortEnd, abortedOffsets.End)
+	if begun, abortedOffsets := t.open.applyBegin(entry); abortedOffsets.Start < abortedOffsets.End {
+		t.aborts.addAbort(begun.ProducerID, abortedOffsets.End)
+	}
 }
 
 func (r *Replica) resetProposedTransactions() {
-	r.proposedTransactions = proposedTransactions{open: openTable{slices.Clone(r.state.open.list), r.state.open.firstOffset}, abortEnd: r.state.Aborted.GetEnd()}
+	r.proposedTransactions = proposedTransactions{open: openTable{slices.Clone(r.state.open.list), r.state.open.firstOffset}, aborts: newRecentAborts(&r.state.Aborted)}
 }
 
 func (s *State) applyTransactionalBatch(data batch.Batch) {
@@ -303,7 +304,7 @@ func (r *Replica) proposeMarkerBatch(marker batch.Marker, pageLength int) {
 		marker.OffsetCount = max(0, r.proposedOffset-open.firstOffset)
 	}
 	if r.proposedClusterVersion >= version.Cluster6 {
-		marker.AbortDistance = max(0, r.proposedOffset-r.proposedTransactions.abortEnd+1)
+		marker.AbortDistance = max(0, r.proposedOffset-r.proposedTransactions.aborts.getEnd(marker.ProducerID)+1)
 	}
 	data := batch.BuildMarker(marker, r.host.GetWallTime().UnixMilli())
 	data.SetPosition(r.proposedOffset, int32(r.GetTerm()))

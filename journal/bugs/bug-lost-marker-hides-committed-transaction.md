@@ -24,8 +24,6 @@ An unlisted range needs an earlier repair of a gap within that transaction, whos
 
 **Cost.** About 4 bytes per marker, and up to 12 per coordinator record. After such a recovery, the producer's first batch is repeated once.
 
-**Still open.** The transaction counts as aborted if any other was aborted in that partition between its first record and its producer's next intact marker there.
-Without such a marker, that holds if its producer has since aborted one and then committed another. Only one number in each place stands for the history.
-`TestAbortOfAnotherProducerDoesNotHideATransactionWithALostMarker`
+**Later.** Only one number in each place stood for the history, so [one later abort hid the transaction](bug-later-abort-hides-commit-with-lost-marker.md).
 
-**Tests.** `TestRecoveryThatLosesAMarkerKeepsTheOutcomeOfEachTransaction` on real processes, `TestLaterMarkerTellsTheOutcomeOfALostOne`, `TestSplitCommitsOnlyTheRecordsBeforeEveryLostRange`, `TestCoordinatorKnowsItsLatestRunOfCommits`.
+**Tests.** `TestRecoveryThatLosesAMarkerKeepsTheOutcomeOfEachTransaction` on real processes, `TestLaterMarkerTellsTheOutcomeOfALostOne`, `TestSplitCommitsOnlyTheRecordsBeforeEveryLostRange`, `TestCoordinatorKnowsItsLatestRunsOfCommits`.

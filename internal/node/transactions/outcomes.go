@@ -188,6 +188,8 @@ func (s *state) getOutcome(asked replica.Transaction) outcome {
 	switch {
 	case asked == s.ongoing.Transaction:
 		return outcomeOngoing
+	case s.isInEarlierRun(asked.Serial):
+		return outcomeCommitBeforeNext
 	case (asked != s.ended.Transaction || !s.isCommit) && !s.commitRun.contains(asked.Serial):
 		return outcomeAbort
 	case !s.isCommit || s.mayHaveLostLaterTransactions() || s.isOngoing() && s.ongoing.ProducerID == asked.ProducerID && !s.hasPendingMarkers():
@@ -213,7 +215,7 @@ func (s *Service) serveOutcome(payload []byte, reply func([]byte)) {
 				p.abortEntry(e) // No marker is pending, because a group has opened the transaction.
 			}
 			if result = (outcomeReply{outcome: e.getOutcome(asked)}); result.outcome == outcomeCommitBeforeNext && e.isCommit &&
-				e.ongoing.ProducerID == asked.ProducerID && !e.mayHaveLostLaterTransactions() {
+				e.ongoing.ProducerID == asked.ProducerID && !e.mayHaveLostLaterTransactions() && !e.isInEarlierRun(asked.Serial) {
 				result.next = e.ongoing.Transaction
 			}
 			return false, nil

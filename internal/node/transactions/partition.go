@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// entryBytes is the memory of an entry, apart from its ID and its groups.
+	// entryBytes is the memory of an entry, apart from its ID, its groups and its earlier runs of commits.
 	entryBytes = 400
 	// idExpiry is how long an idle transactional ID is kept.
 	idExpiry = 7 * 24 * time.Hour
@@ -150,7 +150,7 @@ func (p *partition) removeEntry(e *entry) {
 
 // noteUpdate follows each change of e.state.
 func (p *partition) noteUpdate(e *entry) {
-	byteCount := entryBytes + len(e.id) + 8*(len(e.ongoing.groups)+len(e.ended.groups))
+	byteCount := entryBytes + len(e.id) + 8*(len(e.ongoing.groups)+len(e.ended.groups)) + 16*len(e.earlierRuns)
 	p.usedBytes, e.byteCount = p.usedBytes+byteCount-e.byteCount, byteCount
 	p.byUpdate.MoveToBack(e.element)
 }
@@ -163,8 +163,8 @@ func (p *partition) activateEntry(e *entry) {
 
 // saveChange writes e, and starts what its new state needs.
 func (p *partition) saveChange(e *entry) {
-	if e.commitRun.first != 0 && p.service.Directory.GetClusterVersion() < version.Cluster6 {
-		e.commitRun = serialRange{}
+	if (e.commitRun.first != 0 || len(e.earlierRuns) > 0) && p.service.Directory.GetClusterVersion() < version.Cluster6 {
+		e.commitRun, e.earlierRuns = serialRange{}, nil
 	}
 	e.updateTime = p.getUpdateTime()
 	p.noteUpdate(e)

@@ -56,7 +56,12 @@ type state struct {
 	// commitRun is the latest transactions that committed in a row, for a group that has lost the marker of one. It is empty
 	// before version.Cluster6.
 	commitRun serialRange
+	// earlierRuns precede commitRun, newest first. An abort or a recovery has followed each. Its elements are never modified.
+	earlierRuns []serialRange
 }
+
+// maxEarlierRunCount bounds state.earlierRuns, which is part of every record of its ID.
+const maxEarlierRunCount = 31
 
 // serialRange includes both bounds. It is empty if they are 0.
 type serialRange struct{ first, last uint64 }
@@ -101,11 +106,23 @@ func (s *state) endOngoing(isCommit bool) {
 	}
 	if isCommit {
 		if !s.commitRun.contains(s.ended.Serial) {
+			s.endCommitRun()
 			s.commitRun.first = s.ongoing.Serial
 		}
 		s.commitRun.last = s.ongoing.Serial
 	}
 	s.ended, s.ongoing, s.isCommit = s.ongoing, transaction{}, isCommit
+}
+
+func (s *state) endCommitRun() {
+	if s.commitRun.first != 0 {
+		s.earlierRuns = slices.Concat([]serialRange{s.commitRun}, s.earlierRuns[:min(len(s.earlierRuns), maxEarlierRunCount-1)])
+		s.commitRun = serialRange{}
+	}
+}
+
+func (s *state) isInEarlierRun(serial uint64) bool {
+	return slices.ContainsFunc(s.earlierRuns, func(run serialRange) bool { return run.contains(serial) })
 }
 
 // initProducer aborts the ongoing transaction, and fences its producer. expected is NoProducer for a new client.
@@ -218,7 +235,8 @@ func (s *state) abortForTimeout(env environment) {
 
 // fenceProducer follows a recovery, which may have lost later epochs and transactions. The caller lets the ongoing transaction time out.
 func (s *state) fenceProducer(env environment) {
-	s.producer, s.previous, s.commitRun = Producer{ID: env.allocateProducerID()}, NoProducer, serialRange{}
+	s.producer, s.previous = Producer{ID: env.allocateProducerID()}, NoProducer
+	s.endCommitRun()
 }
 
 // mayHaveLostLaterTransactions reports that fenceProducer has followed the commit of s.ended.
@@ -231,7 +249,8 @@ const (
 	previousTag = 1 + iota
 	ongoingTag
 	endedTag
-	commitRunTag // from version.Cluster6
+	commitRunTag   // from version.Cluster6
+	earlierRunsTag // likewise
 )
 
 // encode returns the value of the record whose key is the transactional ID.
@@ -262,7 +281,28 @@ func (s *state) encode() []byte {
 			field.PutUint(s.ended.Serial - s.commitRun.last)
 		})
 	}
+	if len(s.earlierRuns) > 0 {
+		w.PutField(earlierRunsTag, s.encodeEarlierRuns)
+	}
 	return w.Buffer
+}
+
+// encodeEarlierRuns writes each bound as its distance from the next higher one.
+func (s *state) encodeEarlierRuns(w *wire.Writer) {
+	higher := s.ended.Serial
+	for _, run := range s.earlierRuns {
+		w.PutUint(higher - run.last)
+		w.PutUint(run.last - run.first)
+		higher = run.first
+	}
+}
+
+func (s *state) decodeEarlierRuns(r *wire.Reader) {
+	for higher := s.ended.Serial; len(r.Buffer) > 0 && r.Err == nil; {
+		last := higher - r.GetUint()
+		higher = last - r.GetUint()
+		s.earlierRuns = append(s.earlierRuns, serialRange{higher, last})
+	}
 }
 
 func decodeState(id string, value []byte) (state, error) {
@@ -280,6 +320,8 @@ func decodeState(id string, value []byte) (state, error) {
 			s.ended, s.isCommit = decodeTransaction(id, field), field.GetBool()
 		case commitRunTag:
 			s.commitRun = serialRange{s.ended.Serial - field.GetUint(), s.ended.Serial - field.GetUint()}
+		case earlierRunsTag:
+			s.decodeEarlierRuns(field)
 		default:
 			field.Fail()
 		}

@@ -1,12 +1,14 @@
 package transactions
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/replica"
@@ -184,14 +186,14 @@ func TestCommitWithPendingMarkersIsAPlainCommitAlthoughTheNextTransactionHasBegu
 	require.Equal(t, outcomeCommitBeforeNext, s.getOutcome(first))
 }
 
-func TestCoordinatorKnowsItsLatestRunOfCommits(t *testing.T) {
+func TestCoordinatorKnowsItsLatestRunsOfCommits(t *testing.T) {
 	s := newTestState(t)
 	runTransaction := func(isCommit bool) replica.Transaction {
 		require.NoError(t, s.runEnd(s.begin(), isCommit, false))
 		return s.ended.Transaction
 	}
-	forgotten, aborted, first, second := runTransaction(true), runTransaction(false), runTransaction(true), runTransaction(true)
-	require.Equal(t, outcomeAbort, s.getOutcome(forgotten))
+	earlier, aborted, first, second := runTransaction(true), runTransaction(false), runTransaction(true), runTransaction(true)
+	require.Equal(t, outcomeCommitBeforeNext, s.getOutcome(earlier))
 	require.Equal(t, outcomeAbort, s.getOutcome(aborted))
 	require.Equal(t, outcomeCommit, s.getOutcome(first))
 	later := runTransaction(false)
@@ -208,6 +210,27 @@ func TestCoordinatorKnowsItsLatestRunOfCommits(t *testing.T) {
 	lost := s.ended.Transaction
 	lost.Serial -= 5
 	require.Equal(t, outcomeAbort, s.getOutcome(lost))
+	require.Equal(t, outcomeAbort, s.getOutcome(later))
+	for _, committed := range []replica.Transaction{earlier, first, second} {
+		require.Equal(t, outcomeCommitBeforeNext, s.getOutcome(committed))
+	}
+}
+
+func TestCoordinatorKnowsACommitAfterAnyNumberOfAborts(t *testing.T) {
+	s := newTestState(t)
+	require.NoError(t, s.runEnd(s.begin(), true, false))
+	committed := s.ended.Transaction
+	for range maxEarlierRunCount + 1 {
+		require.NotEqual(t, outcomeAbort, s.getOutcome(committed))
+		require.NoError(t, s.runEnd(s.begin(), false, false))
+		require.NoError(t, s.runEnd(s.begin(), true, false))
+	}
+	require.Len(t, s.earlierRuns, maxEarlierRunCount)
+	var err error
+	if s.getOutcome(committed) == outcomeAbort {
+		err = errors.New("the committed transaction counts as aborted")
+	}
+	expectedtest.RequireFailure(t, err, "counts as aborted")
 }
 
 func TestRecoveredCoordinatorVouchesForNoRecordAfterItsLastCommit(t *testing.T) {
