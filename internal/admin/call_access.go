@@ -31,11 +31,8 @@ func (s *Service) checkAccess(access *callAccess) error {
 	if access == nil {
 		return nil
 	}
-	refusal := access.Caller.CheckExpiry(time.Now())
-	if current := s.node.GetCommandVersion(); refusal == nil && access.Version != current && access.Version.IsInLogOf(current) {
-		refusal = s.node.GetCatalog().AuthorizeCaller(access.Caller, controller.Admin, access.Topic)
-	}
-	if refusal != nil {
+	current := s.node.GetCommandVersion()
+	if refusal := s.node.GetCatalog().ReauthorizeCaller(access.Caller, controller.Admin, access.Topic, access.Version, current, time.Now()); refusal != nil {
 		return refusal
 	}
 	return nil

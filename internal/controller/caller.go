@@ -73,4 +73,13 @@ func (c *Catalog) AuthorizeCaller(caller *Caller, right Right, topic string) *Er
 	return nil
 }
 
+// ReauthorizeCaller is for the receiver of a call, which may have waited on its link. checked is the version of a catalog by which
+// the sender has allowed it, and current is no newer than c. Only a catalog that is newer than the sender's refuses a right.
+func (c *Catalog) ReauthorizeCaller(caller *Caller, right Right, topic string, checked, current Version, now time.Time) *Error {
+	if refusal := caller.CheckExpiry(now); refusal != nil || checked == current || !checked.IsInLogOf(current) {
+		return refusal
+	}
+	return c.AuthorizeCaller(caller, right, topic)
+}
+
 func digestText(text string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(text))) }

@@ -14,7 +14,6 @@ import (
 	"pacelog/internal/memory"
 	"pacelog/internal/node"
 	"pacelog/internal/transport"
-	"pacelog/internal/version"
 )
 
 const (
@@ -200,7 +199,7 @@ func (s *Server) runAttempt(d *dispatch, timeout time.Duration) groupResponse {
 		}
 	default:
 		s.metrics.forwarded.Inc()
-		if request.permit != nil && s.node.GetCatalog().ClusterVersion >= version.Cluster6 {
+		if request.permit != nil {
 			request.forwardedPermit = &forwardedPermit{caller: *request.permit.GetCaller(), checkedVersion: d.checkedVersion}
 		}
 		if request.isShareable {

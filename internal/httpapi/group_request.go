@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"errors"
+	"math"
 	"time"
 
 	"pacelog/internal/auth"
@@ -136,12 +137,12 @@ func (r *groupRequest) start(local Node, done func(groupResponse)) {
 // fixedFieldBytes is enough for the fields of a request or response other than its records.
 const fixedFieldBytes = 96
 
+// noBoundGeneration encodes a nil BoundGeneration. Release 0.5.0 takes it for a generation, but for none that has ended.
+const noBoundGeneration = math.MaxUint64
+
 func (r *groupRequest) encode() []byte {
 	const forwardedPermitBytes = 256
 	w := wire.Writer{Buffer: make([]byte, 0, fixedFieldBytes+forwardedPermitBytes+replica.MaxProducerNameBytes+len(r.batch))}
-	if r.forwardedPermit != nil {
-		r.forwardedPermit.encode(&w)
-	}
 	w.PutByte(byte(r.kind))
 	w.PutUint(uint64(r.group))
 	w.PutInt(int64(r.timeout))
@@ -151,16 +152,23 @@ func (r *groupRequest) encode() []byte {
 	w.PutInt(r.offset)
 	w.PutCount(r.maxBytes)
 	w.PutBytes(r.batch)
+	// A permit follows all optional fields, where earlier releases ignore it.
+	hasPermit := r.forwardedPermit != nil
 	if r.producer != nil {
 		w.PutCount(r.producer.GroupCount)
-		if r.producer.RecreatedUser != "" || r.producer.BoundGeneration != nil {
+		if r.producer.RecreatedUser != "" || r.producer.BoundGeneration != nil || hasPermit {
 			w.PutString(r.producer.RecreatedUser)
 		}
 		if r.producer.BoundGeneration != nil {
 			w.PutUint(*r.producer.BoundGeneration)
+		} else if hasPermit {
+			w.PutUint(noBoundGeneration)
 		}
-	} else if r.groupCount != 0 {
+	} else if r.groupCount != 0 || hasPermit {
 		w.PutCount(r.groupCount)
+	}
+	if hasPermit {
+		r.forwardedPermit.encode(&w)
 	}
 	return w.Buffer
 }
@@ -168,10 +176,7 @@ func (r *groupRequest) encode() []byte {
 // decodeGroupRequest copies the batch out of payload, because the node keeps it.
 func decodeGroupRequest(payload []byte) (*groupRequest, error) {
 	r := wire.Reader{Buffer: payload}
-	permit := decodeForwardedPermit(&r)
 	request := &groupRequest{
-		forwardedPermit: permit,
-
 		kind:        requestKind(r.GetByte()),
 		group:       ids.Group(r.GetUint()),
 		timeout:     min(time.Duration(r.GetInt()), maxWait),
@@ -188,11 +193,14 @@ func decodeGroupRequest(payload []byte) (*groupRequest, error) {
 			request.producer.RecreatedUser = r.GetString()
 		}
 		if len(r.Buffer) > 0 {
-			request.producer.BoundGeneration = new(r.GetUint())
+			if generation := r.GetUint(); generation != noBoundGeneration {
+				request.producer.BoundGeneration = &generation
+			}
 		}
 	} else if len(r.Buffer) > 0 {
 		request.groupCount = int(min(r.GetUint(), controller.MaxGroups))
 	}
+	request.forwardedPermit = decodeForwardedPermit(&r)
 	switch {
 	case r.Err != nil:
 		return nil, r.Err

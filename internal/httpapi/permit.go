@@ -94,9 +94,6 @@ func (w *permittedResponse) FlushError() error {
 // Unwrap serves http.ResponseController.
 func (w *permittedResponse) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
-// forwardedPermitTag precedes a forwardedPermit at the start of a forwarded append, from version.Cluster6 on. It is no requestKind.
-const forwardedPermitTag = 0x80
-
 // forwardedPermit is the access of an append that another node has admitted. The call may have waited on its link.
 type forwardedPermit struct {
 	caller controller.Caller
@@ -128,7 +125,6 @@ func (p *forwardedPermit) Check() error {
 }
 
 func (p *forwardedPermit) encode(w *wire.Writer) {
-	w.PutByte(forwardedPermitTag)
 	w.PutString(p.caller.User)
 	w.PutString(p.caller.CredentialDigest)
 	w.PutInt(p.caller.CertificateStart.UnixMilli())
@@ -138,12 +134,11 @@ func (p *forwardedPermit) encode(w *wire.Writer) {
 	w.PutInt(p.checkedVersion.Offset)
 }
 
-// decodeForwardedPermit returns nil if r does not start with one.
+// decodeForwardedPermit returns nil at the end of r.
 func decodeForwardedPermit(r *wire.Reader) *forwardedPermit {
-	if len(r.Buffer) == 0 || r.Buffer[0] != forwardedPermitTag {
+	if len(r.Buffer) == 0 {
 		return nil
 	}
-	r.GetByte()
 	return &forwardedPermit{
 		caller: controller.Caller{
 			User: r.GetString(), CredentialDigest: r.GetString(), CertificateStart: time.UnixMilli(r.GetInt()), Expiry: time.UnixMilli(r.GetInt()),

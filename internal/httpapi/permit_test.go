@@ -19,6 +19,7 @@ import (
 	"pacelog/internal/node"
 	"pacelog/internal/quota"
 	"pacelog/internal/transport"
+	"pacelog/internal/version"
 )
 
 // interceptedNode runs its functions before the operations of the same name.
@@ -89,6 +90,25 @@ func TestAppendWhoseRightEndsOnItsWayIsUnwritten(t *testing.T) {
 		require.Empty(t, cluster.appendRequests)
 	}
 }
+
+func TestForwardedAppendLosesItsRightBeforeTheFinalization(t *testing.T) {
+	for _, query := range []string{"", "?producer=p&sequence=0"} {
+		cluster, _ := startSecuredServer(t)
+		catalog := *cluster.GetCatalog()
+		catalog.ClusterVersion = version.Cluster5
+		intercepted := interceptedNode{fakeNode: fakeNode{cluster, 2}, beforeCall: func() { cluster.denyRight("writer", auth.Produce) }}
+		server := startTestServer(t, Config{Node: nodeWithCatalog{intercepted, &catalog}, Authenticator: cluster.StartAuthenticator()})
+		server.withLogin("writer", "secret").sendPost(appendPath+query, "v").requireError(errForbidden, "lost the produce right")
+		require.Empty(t, cluster.appendRequests)
+	}
+}
+
+type nodeWithCatalog struct {
+	Node
+	catalog *controller.Catalog
+}
+
+func (n nodeWithCatalog) GetCatalog() *controller.Catalog { return n.catalog }
 
 func TestForwardedAppendSurvivesAnUnrelatedChangeOfRights(t *testing.T) {
 	cluster, _ := startSecuredServer(t)

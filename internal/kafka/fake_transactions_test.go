@@ -3,7 +3,6 @@ package kafka
 import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
-	"pacelog/internal/node/appends"
 	"pacelog/internal/node/transactions"
 )
 
@@ -40,6 +39,6 @@ func (unfinalizedTransactions) ListGroupTransactions(_ ids.Group, done func([]tr
 	done(nil, node.ErrUnavailable)
 }
 
-func (unfinalizedTransactions) AbortTransaction(_ ids.Group, _ transactions.Producer, _ appends.Permit, done func(error)) {
+func (unfinalizedTransactions) AbortTransaction(_ ids.Group, _ transactions.Producer, _ transactions.OperatorPermit, done func(error)) {
 	done(node.ErrTransactionState)
 }

@@ -15,7 +15,6 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
 	"pacelog/internal/node"
-	"pacelog/internal/node/appends"
 	"pacelog/internal/node/transactions"
 	"pacelog/internal/version"
 )
@@ -72,7 +71,7 @@ func (l laggingTransactions) AddGroups(request transactions.AddRequest, done fun
 	}
 }
 
-func (l laggingTransactions) AbortTransaction(id ids.Group, _ transactions.Producer, _ appends.Permit, done func(error)) {
+func (l laggingTransactions) AbortTransaction(id ids.Group, _ transactions.Producer, _ transactions.OperatorPermit, done func(error)) {
 	l.node.DeleteRecordsIfPermitted(id, 0, 0, nil, done)
 }
 

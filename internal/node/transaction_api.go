@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
-	"pacelog/internal/node/appends"
 	"pacelog/internal/node/transactions"
 )
 
@@ -19,7 +18,7 @@ type Transactions interface {
 	DescribeTransaction(transactionalID string, done func(transactions.Description, error))
 	ListTransactions(done func([]transactions.Description, error))
 	ListGroupTransactions(id ids.Group, done func([]transactions.Description, error))
-	AbortTransaction(id ids.Group, producer transactions.Producer, permit appends.Permit, done func(error))
+	AbortTransaction(id ids.Group, producer transactions.Producer, permit transactions.OperatorPermit, done func(error))
 }
 
 // GetTransactions returns the coordinator of the transactional IDs whose groups this node leads.

@@ -12,7 +12,7 @@ Open connections outlived an admin certificate's expiry and the removal of a cli
 | Effect | Check |
 |---|---|
 | A response that reveals something | Before its first byte, in the router and in `dispatch`; before each further page of a tail |
-| An append | Before each attempt on the leader's loop. From cluster version 6, a forwarded one carries its caller |
+| An append | Before each attempt on the leader's loop. A forwarded one carries its caller |
 | DeleteRecords, an offset's commit or deletion, a step of a transaction | After the last wait before its write. A tester showed that the first fix let a waiting DeleteRecords delete a later record |
 | A command | Before each attempt, and on the metadata leader, which now checks the expiry too |
 | Any other admin operation | After its body, and before each call to a node |
@@ -28,7 +28,13 @@ Withdrawing a key or an authority now disconnects its clients.
 **Later.** A compaction, a transfer and a recovery were checked only by the node that passed them on, and could wait on a link. They now carry their caller, whom the receiver checks if its catalog is newer than the sender's
 (`admin/call_access.go`; release 0.5.0 ignores the member). An operator's abort of a transaction is checked again for each partition, after its leader is confirmed.
 
-**Open.** An abort that has passed that check is still repeated at the coordinator for some seconds. Before the finalization, a forwarded append is checked only by its sender, because release 0.5.0 cannot decode its caller.
+Two waits were still unchecked:
 
-**Tests.** `TestCallThatArrivesAfterItsCallersRevocationChangesNothing`, `TestReadWhoseRightEndsDuringItsWaitSendsNothing`, `TestReadWhoseLoginEndsDuringItsWaitIsUnauthenticated`, `TestAppendWhoseRightEndsOnItsWayIsUnwritten`, `TestQueuedAppendIsNotWrittenOnceItsAccessHasEnded`,
+- That abort was repeated at the coordinator for up to 10 s. Each attempt now checks the permit and carries the caller, whom the coordinator checks before it aborts (`node/transactions/abort_permit.go`).
+- Before the finalization, a forwarded append carried no caller, because release 0.5.0 could not decode it at the start of the request. It now follows all optional fields, where 0.4.0 and 0.5.0 ignore it, and is always sent.
+
+**No fix is possible at a receiver of an earlier release.** It runs none of these checks, and the sender has passed its own before the revocation began. A request that is then delayed on the link reaches it with the same bytes as a prompt one.
+This ends when the node is upgraded.
+
+**Tests.** `TestAbortThatReachesItsCoordinatorAfterARevocationEndsNoTransaction`, `TestForwardedAppendLosesItsRightBeforeTheFinalization`, `TestCallThatArrivesAfterItsCallersRevocationChangesNothing`, `TestReadWhoseRightEndsDuringItsWaitSendsNothing`, `TestReadWhoseLoginEndsDuringItsWaitIsUnauthenticated`, `TestAppendWhoseRightEndsOnItsWayIsUnwritten`, `TestQueuedAppendIsNotWrittenOnceItsAccessHasEnded`,
 `TestDeleteRecordsWhoseAccessHasEndedDeletesNothing`, `TestOffsetWriteWhoseRightEndsDuringItsWaitChangesNothing`, `TestRequestWhoseAccessHasEndedFencesNoTransaction`, `TestHeldAppendLosesItsPermitWithTheRight`, `TestResponseIsWithheldIfItsRightEndsDuringItsWait`, `TestEveryRouteRefusesARightThatEndsDuringTheBody`, `TestCommandOfAnExpiredLoginIsRefused`, `TestAdminCertificateEndsWithItsValidity`, `TestRemovedAuthorityEndsTheLoginOfAnOpenConnection`.

@@ -79,5 +79,6 @@ type Reads interface {
 // Metadata is implemented by metadata.Service.
 type Metadata interface {
 	GetCatalog() *controller.Catalog
+	GetCommandVersion() controller.Version
 	Execute(command controller.Command, timeout time.Duration, done func(error))
 }

@@ -132,7 +132,7 @@ func (s *Service) fetchSharedOutcome(g *group.Group, transaction replica.Transac
 		c.outcomes = map[replica.Transaction]sharedOutcome{}
 	}
 	c.outcomes[transaction] = sharedOutcome{expiry: deadline + callTimeout}
-	s.fetchOutcome(transaction, false, func() bool { return s.Now() >= deadline }, func(result outcomeReply, err error) {
+	s.fetchOutcome(transaction, nil, func() bool { return s.Now() >= deadline }, func(result outcomeReply, err error) {
 		if err != nil {
 			c.outcomes[transaction] = sharedOutcome{expiry: s.Now() + outcomeRetryDelay}
 			finish(err)

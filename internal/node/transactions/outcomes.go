@@ -6,8 +6,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
-	"pacelog/internal/node/appends"
-	"pacelog/internal/node/group"
+"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/replica"
 	"pacelog/internal/wire"
@@ -39,8 +38,13 @@ type outcomeReply struct {
 	next replica.Transaction
 }
 
-// fetchOutcome asks the coordinator of transaction. forcesAbort first makes an ongoing one time out.
-func (s *Service) fetchOutcome(transaction replica.Transaction, forcesAbort bool, shouldStop func() bool, done func(outcomeReply, error)) {
+// forcedAbort makes an ongoing transaction time out.
+type forcedAbort struct {
+	permit *forwardedPermit // may be nil
+}
+
+// fetchOutcome asks the coordinator of transaction, which first applies abort unless that is nil.
+func (s *Service) fetchOutcome(transaction replica.Transaction, abort *forcedAbort, shouldStop func() bool, done func(outcomeReply, error)) {
 	if transaction.ID == "" {
 		done(outcomeReply{outcome: outcomeAbort}, nil)
 		return
@@ -52,7 +56,9 @@ func (s *Service) fetchOutcome(transaction replica.Transaction, forcesAbort bool
 	}
 	var w wire.Writer
 	transaction.Encode(&w)
-	w.PutBool(forcesAbort)
+	if w.PutBool(abort != nil); abort != nil && abort.permit != nil {
+		abort.permit.encode(&w)
+	}
 	call := &leaderCall{
 		service: s, group: s.FindCoordinatorGroup(transaction.ID), method: methodOutcome, payload: w.Buffer, shouldStop: shouldStop,
 		done: func(reply *wire.Reader, err error) {
@@ -117,7 +123,7 @@ func (s *Service) resolveEarlierTransaction(g *group.Group, next replica.Transac
 // resolveTransaction makes one attempt to fetch and apply the outcome of an open transaction.
 func (s *Service) resolveTransaction(g *group.Group, transaction replica.Transaction, done func()) {
 	term, deadline := g.GetTerm(), s.Now()+outcomeRetryDelay
-	s.fetchOutcome(transaction, false, func() bool { return s.Now() >= deadline }, func(result outcomeReply, err error) {
+	s.fetchOutcome(transaction, nil, func() bool { return s.Now() >= deadline }, func(result outcomeReply, err error) {
 		if err != nil {
 			done()
 		} else {
@@ -127,10 +133,12 @@ func (s *Service) resolveTransaction(g *group.Group, transaction replica.Transac
 }
 
 // forceOutcome makes an open transaction time out if it is ongoing, and writes its marker.
-func (s *Service) forceOutcome(g *group.Group, transaction replica.Transaction, done func(error)) {
+func (s *Service) forceOutcome(g *group.Group, transaction replica.Transaction, permit OperatorPermit, done func(error)) {
 	term, deadline := g.GetTerm(), s.Now()+resolveTimeout
-	shouldStop := func() bool { return !isProposedOpen(g, term, transaction) || s.Now() >= deadline }
-	s.fetchOutcome(transaction, true, shouldStop, func(result outcomeReply, err error) {
+	shouldStop := func() bool {
+		return !isProposedOpen(g, term, transaction) || s.Now() >= deadline || permit != nil && permit.Check() != nil
+	}
+	s.fetchOutcome(transaction, &forcedAbort{s.forwardPermit(permit)}, shouldStop, func(result outcomeReply, err error) {
 		if err != nil {
 			done(err)
 		} else {
@@ -173,7 +181,7 @@ func (s *Service) AwaitCommitMarker(id ids.Group, producerID, offset int64, time
 			pollMarker()
 			return
 		}
-		s.fetchOutcome(findOpen().Transaction, false, shouldStop, func(result outcomeReply, err error) {
+		s.fetchOutcome(findOpen().Transaction, nil, shouldStop, func(result outcomeReply, err error) {
 			if err == nil && (result.outcome == outcomeOngoing || result.outcome == outcomeAbort) {
 				done(nil)
 			} else {
@@ -202,13 +210,14 @@ func (s *state) getOutcome(asked replica.Transaction) outcome {
 func (s *Service) serveOutcome(payload []byte, reply func([]byte)) {
 	r := wire.Reader{Buffer: payload}
 	asked, forcesAbort := replica.DecodeTransaction(&r), r.GetBool()
+	permit := s.decodePermit(&r)
 	if r.Err != nil {
 		reply(beginReply(r.Err).Buffer)
 		return
 	}
 	var result outcomeReply
 	s.startRequest(&request{
-		id: asked.ID,
+		id: asked.ID, permit: permit,
 		attempt: func(p *partition, e *entry) (bool, error) {
 			if forcesAbort && asked == e.ongoing.Transaction {
 				e.forcedSerial = asked.Serial
@@ -232,7 +241,7 @@ func (s *Service) serveOutcome(payload []byte, reply func([]byte)) {
 
 // AbortTransaction aborts the open transaction of a producer in a led group, and in all its other groups. It changes
 // no outcome that the coordinator has decided. permit may be nil. Goroutines are as for InitProducer.
-func (s *Service) AbortTransaction(id ids.Group, producer Producer, permit appends.Permit, done func(error)) {
+func (s *Service) AbortTransaction(id ids.Group, producer Producer, permit OperatorPermit, done func(error)) {
 	s.Loop.Post(func() {
 		s.Access.ConfirmLeader(id, func(g *group.Group, err error) {
 			if err == nil && permit != nil && permit.Check() != nil {
@@ -248,7 +257,7 @@ func (s *Service) AbortTransaction(id ids.Group, producer Producer, permit appen
 			case open.Epoch != producer.Epoch:
 				done(replica.ErrFencedEpoch)
 			default:
-				s.forceOutcome(g, open.Transaction, done)
+				s.forceOutcome(g, open.Transaction, permit, done)
 			}
 		})
 	})
