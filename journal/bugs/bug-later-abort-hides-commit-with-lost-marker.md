@@ -12,6 +12,7 @@ or if its producer had since aborted one transaction and committed another in ot
 - A marker's distance now leads to its own producer's previous abort. All three readers already asked only about that producer, so the format and the readers are unchanged.
   A leader tracks the last abort of 256 producers (`replica/recent_aborts.go`). An abort that has left this list, or is in a page of the index when the term starts, counts for every producer.
 - The coordinator keeps 32 runs of commits for each transactional ID. Its own recovery used to clear the run, and now only ends it, so it still knows the commits before its loss.
+  A model that had not written the code had meanwhile shown that loss with no abort at all, after a lost majority.
 
 | Rejected | Why |
 |---|---|

@@ -30,7 +30,11 @@ func (p *partition) finishMarker(e *entry, id ids.Group) {
 		return
 	}
 	e.ended.groups, e.completionTime = nil, p.service.Now()
-	p.noteUpdate(e)
+	// No group opens the ongoing transaction before this has committed. So stored markers that are pending prove to any later
+	// coordinator that it has no records.
+	if p.noteUpdate(e); e.isOngoing() {
+		p.writer.markDirty(e)
+	}
 	p.retryBlockedRequests(e)
 }
 
