@@ -38,6 +38,7 @@ type fakeCluster struct {
 	t                            *testing.T
 	isCatalogOld, isMetadataDown atomic.Bool
 	arePeersSilent               atomic.Bool
+	hasLoginLeaseExpired         atomic.Bool
 	areUsersOld                  atomic.Bool
 	mayHaveMissedChanges         atomic.Bool
 	confirmCatalog               atomic.Pointer[func() bool] // if set, decides ConfirmTopics
@@ -97,6 +98,7 @@ func (n fakeNode) GetCatalogStatus() node.CatalogStatus {
 	isCurrent := !n.isCatalogOld.Load()
 	return node.CatalogStatus{
 		IsCurrent: isCurrent, AreUsersCurrent: isCurrent && !n.areUsersOld.Load(), MayHaveMissedChanges: n.mayHaveMissedChanges.Load(),
+		HasLoginLeaseExpired: n.hasLoginLeaseExpired.Load(),
 	}
 }
 func (fakeNode) GetCatalogGeneration() uint64 { return 0 }

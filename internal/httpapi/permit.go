@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -31,6 +32,20 @@ func checkPermit(ctx context.Context) *apiError {
 	}
 }
 
+// maxLoginLeaseDelay is how long a response waits for the node's login lease, which returns one round trip after a leader.
+const maxLoginLeaseDelay = time.Second
+
+// awaitLoginLease precedes the delivery of what a request has read. A node without the lease may have missed a revocation that
+// has succeeded, which checkPermit cannot know.
+func (s *Server) awaitLoginLease(ctx context.Context) *apiError {
+	for deadline := time.Now().Add(maxLoginLeaseDelay); s.node.GetCatalogStatus().HasLoginLeaseExpired; {
+		if time.Now().After(deadline) || !s.sleep(ctx, maxRetryDelay) {
+			return newError(errUnavailable, "this node serves no login while it reaches the leader of no group; ask another node")
+		}
+	}
+	return nil
+}
+
 // isChange reports whether r may change something. Its result is then sent even if its access has ended since.
 func isChange(r *http.Request) bool {
 	if strings.HasPrefix(r.URL.Path, api.PathPrefix+"/") {
@@ -40,11 +55,17 @@ func isChange(r *http.Request) bool {
 }
 
 // runWithPermit runs handler, and withholds what it has read if the request's access has ended by then.
-func runWithPermit(handler handlerFunc, w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
+func (s *Server) runWithPermit(handler handlerFunc, w http.ResponseWriter, r *http.Request, principal *auth.Principal) *apiError {
 	if auth.GetPermit(r.Context()) == nil || isChange(r) {
 		return handler(w, r, principal)
 	}
-	response := &permittedResponse{ResponseWriter: w, ctx: r.Context()}
+	response := &permittedResponse{ResponseWriter: w, checkAccess: func() (failure *apiError) {
+		// The exception is that of authenticateRequest.
+		if s.node.GetCatalogStatus().HasLoginLeaseExpired && (principal.GetCaller().User != "" || !s.isAllowedWithOldCatalog(r)) {
+			failure = s.awaitLoginLease(r.Context())
+		}
+		return cmp.Or(checkPermit(r.Context()), failure)
+	}}
 	failure := handler(response, r, principal)
 	if response.checkOnce() {
 		return failure
@@ -56,16 +77,16 @@ func runWithPermit(handler handlerFunc, w http.ResponseWriter, r *http.Request, 
 // permittedResponse checks the permit when the response starts, and discards it after a refusal.
 type permittedResponse struct {
 	http.ResponseWriter
-	ctx       context.Context
-	isChecked bool
-	refusal   *apiError
+	checkAccess func() *apiError
+	isChecked   bool
+	refusal     *apiError
 }
 
 var errResponseWithheld = errors.New("the request's access has ended")
 
 func (w *permittedResponse) checkOnce() (isAllowed bool) {
 	if !w.isChecked {
-		w.isChecked, w.refusal = true, checkPermit(w.ctx)
+		w.isChecked, w.refusal = true, w.checkAccess()
 	}
 	return w.refusal == nil
 }

@@ -79,6 +79,23 @@ func TestReadWhoseLoginEndsDuringItsWaitIsUnauthenticated(t *testing.T) {
 	server.withLogin("reader", "secret").sendGet(readPath+"?offset=0").requireError(errUnauthenticated, "login has expired")
 }
 
+func TestReadThatOutlastsTheLoginLeaseSendsNothing(t *testing.T) {
+	cluster, server := startSecuredServer(t)
+	server.withLogin("writer", "secret").sendPost(appendPath, "v").requireOK()
+	intercepted := interceptedNode{fakeNode: fakeNode{cluster, 1}, beforeRead: func() { cluster.hasLoginLeaseExpired.Store(true) }}
+	server = startTestServer(t, Config{Node: intercepted, Authenticator: cluster.StartAuthenticator()})
+	server.withLogin("reader", "secret").sendGet(readPath+"?offset=0").requireError(errUnavailable, "the leader of no group")
+}
+
+func TestTailDeliversNoRecordWithoutTheLoginLease(t *testing.T) {
+	cluster, server := startSecuredServer(t)
+	stream := server.withLogin("reader", "secret").openTail("")
+	stream.requireEvent("event: position")
+	cluster.hasLoginLeaseExpired.Store(true)
+	server.withLogin("writer", "secret").sendPost(appendPath, "v").requireOK()
+	stream.requireEvent(`^event: failure\ndata: \{"code":"unavailable"`)
+}
+
 func TestAppendWhoseRightEndsOnItsWayIsUnwritten(t *testing.T) {
 	for _, id := range []ids.Node{1, 2} { // the leader, and a node that forwards
 		cluster, _ := startSecuredServer(t)

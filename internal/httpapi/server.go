@@ -227,7 +227,7 @@ func (s *Server) newRouteHandler(route route) http.HandlerFunc {
 		requestCounter.Inc()
 		r, principal, failure := s.authorizeRequest(r, route.access)
 		if failure == nil {
-			failure = runWithPermit(route.handler, w, r, principal)
+			failure = s.runWithPermit(route.handler, w, r, principal)
 		}
 		if failure != nil {
 			s.auditFailure(r, principal, failure)

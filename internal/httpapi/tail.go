@@ -73,7 +73,11 @@ func (s *Server) tailRecords(w http.ResponseWriter, r *http.Request, principal *
 			break
 		}
 		s.pauseTail(r.Context(), principal, delay)
+		sentOffset := label.NextOffset
 		events, label, failure = c.awaitEvents(r.Context(), label)
+		if failure == nil && label.NextOffset != sentOffset { // A tail without records outlasts an outage.
+			failure = s.awaitLoginLease(r.Context())
+		}
 		failure = cmp.Or(checkPermit(r.Context()), failure) // the response has started, so each further page is checked here
 	}
 	if failure != nil {

@@ -131,3 +131,42 @@ func TestReplacedNodeThatRunsCutOffAdmitsNoRevokedUser(t *testing.T) {
 	leader.executeCommand(t, operatorRevocation)
 	require.False(t, replaced.admitsOperator())
 }
+
+func TestRevocationIsUnconfirmedWhileAReplacedNodeMayLeadAGroup(t *testing.T) {
+	t.Parallel()
+	s := newAuthenticatedScenario(t)
+	leader, replaced, _ := s.getMetadataRoles()
+	s.createSoleReplica(leader, replaced)
+	s.isBlocked = func(a, b *testMember) bool { return a == replaced || b == replaced }
+	replacement := &testMember{cluster: s.testCluster, id: replaced.id, fs: memfs.New(1)}
+	s.members[slices.Index(s.members, replaced)] = replacement
+	s.start(replacement)
+	s.waitUntil("the replacement admits logins", replacement.admitsOperator)
+	s.runFor(10 * time.Second)
+	require.ErrorContains(t, s.awaitError(t, func(done func(error)) { leader.node.Execute(operatorRevocation, time.Minute, done) }), "may still lead a group")
+	require.True(t, replaced.admitsOperator(), "the reason for the refusal")
+
+	user, err := controller.NewUser("operator", "secret", make([]byte, controller.SaltBytes))
+	require.NoError(t, err)
+	leader.executeCommand(t, controller.Command{PutUsers: &controller.PutUsers{Users: []controller.User{user}, Mode: controller.PutCreate}})
+	id := leader.node.GetCatalog().Topics["single"].Groups[0]
+	request := RecoveryRequest{Group: id, StartsEmpty: true, KnownTerm: leader.node.GetGroupView(id).Term}
+	s.awaitCall(func(done func(error)) { leader.node.RecoverGroup(request, done) })
+	leader.executeCommand(t, operatorRevocation)
+}
+
+// The groups of a deleted topic keep their leaders, but grant no lease.
+func TestDeletedTopicWithMostGroupsInterruptsNoLogin(t *testing.T) {
+	t.Parallel()
+	s := newAuthenticatedScenario(t)
+	leader, holder, other := s.getMetadataRoles()
+	assignments := slices.Repeat([][]ids.Node{{holder.id}}, 200)
+	leader.executeCommand(t, controller.Command{CreateTopic: &controller.CreateTopic{
+		Name: "large", GroupCount: len(assignments), ReplicaCount: 1, Assignments: assignments,
+	}})
+	s.createSoleReplica(leader, holder)
+	leader.executeCommand(t, controller.Command{DeleteTopic: &controller.DeleteTopic{Name: "large"}})
+	s.runFor(3 * time.Second)
+	s.cutPower(leader, other)
+	require.False(t, s.scheduler.RunUntil(func() bool { return !holder.admitsOperator() }, time.Minute))
+}

@@ -10,14 +10,13 @@
 was decommissioned, replaced or forgotten. A node asks once a second, and asks every leader after 2 s without an answer. Each node also notes when its catalog last removed a process,
 and a revocation waits until the leases that it may have granted before that have expired.
 
-A removed node is in no group, so its side of a partition has a leader only through other nodes. Those are members, and a revocation does not succeed without them.
+A decommissioned node is in no group, so its side of a partition has a leader only through other nodes. Those are members, and a revocation does not succeed without them.
 
 | Rejected | Why |
 |---|---|
 | A lease from the metadata leader, or from a majority of the nodes | Healthy partitions would stop during an outage of other nodes |
 | A lease from any peer | The nodes of a decommissioned rack would renew each other's |
 | Renewal by the leaders' announcements, without a call | After a pause, old announcements in a socket would renew it |
-| A new peer method | Builds without it would refuse, and an upgraded node that leads nothing would never become ready. The request extends `node.confirm-leaders`, which they answer |
 | A lease of 30 s | A revocation after a decommission would outlast its command's timeout |
 
 **Cost.** Only with TLS, and with more than one node.
@@ -27,6 +26,8 @@ A removed node is in no group, so its side of a partition has a leader only thro
 - After a pause of over 5 s, a node refuses logins retriably for one round trip. A decommissioned node admits none.
 - A revocation waits until 6.3 s after a decommission, a rebuild or a recovery of the metadata group. In a cluster that has ever had one, it also waits that long after a node's start.
 - One call and one read round per node and second, usually at the metadata leader.
+
+A tester then found [three gaps](bug-login-lease-gaps.md).
 
 **Open.** A removed node that still leads a group renews its own lease. That needs a `group recover` that abandons its majority, or the deletion of its topic. It sees the same disk and the same silence as the holder of a healthy
 partition with one replica whose peers are down, which must keep serving. The admin certificate keeps the status and the recovery, for the reason in the earlier attempt.

@@ -256,7 +256,7 @@ func (s *Service) requestLeaderConfirmations(leader ids.Node, groups []ids.Group
 }
 
 // serveLeaderConfirmations replies with one flag for each group: whether a majority has confirmed this node as its
-// leader, and the caller knows the group count in its log. A request with a leaseHolder also needs that to be a member.
+// leader, and the caller knows the group count in its log.
 func (s *Service) serveLeaderConfirmations(payload []byte, reply func([]byte)) {
 	request := wire.Reader{Buffer: payload}
 	groups := make([]ids.Group, request.GetCount())
@@ -267,8 +267,7 @@ func (s *Service) serveLeaderConfirmations(payload []byte, reply func([]byte)) {
 	for _, id := range groups {
 		counts[id] = replica.Version{Generation: generation, Number: request.GetInt()}
 	}
-	holder := decodeLeaseHolder(&request)
 	s.Access.ConfirmLedGroups(payload, func(g *group.Group) bool {
-		return !g.IsSealed() && !counts[g.ID].IsBefore(g.GetState().GroupCount) && (holder == nil || !s.isRemoved(holder))
+		return !g.IsSealed() && !counts[g.ID].IsBefore(g.GetState().GroupCount)
 	}, reply)
 }

@@ -5,6 +5,7 @@ package metadata
 type CatalogStatus struct {
 	IsCurrent            bool // see IsCatalogCurrent
 	AreUsersCurrent      bool
+	HasLoginLeaseExpired bool // see loginLease
 	MayHaveMissedChanges bool
 	MayPrecedeRecovery   bool
 }
@@ -13,7 +14,7 @@ type CatalogStatus struct {
 func (s *Service) GetCatalogStatus() CatalogStatus {
 	return CatalogStatus{
 		IsCurrent: s.IsCatalogCurrent(), AreUsersCurrent: s.AreUsersCurrent(), MayHaveMissedChanges: s.MayHaveMissedChanges(),
-		MayPrecedeRecovery: s.MayPrecedeRecovery(),
+		MayPrecedeRecovery: s.MayPrecedeRecovery(), HasLoginLeaseExpired: !s.hasLoginLease(),
 	}
 }
 

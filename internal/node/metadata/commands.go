@@ -79,6 +79,7 @@ func (s *Service) StartMetadata() {
 	s.Calls.RegisterHandler(methodGetCatalogEnd, s.serveCatalogEnd)
 	s.Calls.RegisterHandler(methodConfirmLeaders, s.serveLeaderConfirmations)
 	s.Calls.RegisterHandler(methodGetCatalogVersion, s.serveCatalogVersion)
+	s.Calls.RegisterHandler(methodGrantLoginLease, s.serveLoginLease)
 	s.Calls.RegisterHandler(methodRecordStop, s.serveStop)
 	s.Calls.RegisterHandler(methodReadCatalog, s.serveCatalogRead)
 	s.RestartCatalog()

@@ -1,12 +1,13 @@
 package metadata
 
 import (
-	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
 	"pacelog/internal/node/rpc"
 	"pacelog/internal/replica"
 	"pacelog/internal/transport"
@@ -20,11 +21,14 @@ import (
 // removal. A node that can serve one healthy group keeps its lease, also without the metadata group.
 
 const (
+	methodGrantLoginLease = "node.grant-login-lease" // from version.Cluster6
+
 	// loginLeaseDuration covers the detection of a failed grantor, an election and a slow confirmation.
 	loginLeaseDuration = 6 * time.Second
 	// maxLoginLeaseWait is loginLeaseDuration on a clock that runs 5% faster than the holder's.
 	maxLoginLeaseWait = loginLeaseDuration + loginLeaseDuration/20
-	// loginLeaseRenewalAge is the age of a lease at which its last grantor is asked again. At twice that age, all leaders are.
+	// loginLeaseRenewalAge is the age of a lease at which the metadata leader, or else its last grantor, is asked again.
+	// At twice that age, all leaders are.
 	loginLeaseRenewalAge = time.Second
 	// loginLeaseRetryDelay separates two attempts, and also two searches for a leader while none is known.
 	loginLeaseRetryDelay = 250 * time.Millisecond
@@ -32,12 +36,16 @@ const (
 
 type loginLease struct {
 	expiry atomic.Int64 // a time of the loop
-	// group has granted the current lease.
-	group           ids.Group
+	// grantor has granted the current lease. It is 0 before the first.
+	grantor         ids.Node
 	nextAttemptTime time.Duration
 	// leaderlessTopology is the topology version in which the last search found no leader, plus one.
 	leaderlessTopology uint64
-	searchCount        int
+
+	// confirmedGroup is the led group by which this node has last granted a lease. It is used again until confirmedGroupExpiry.
+	confirmedGroup       ids.Group
+	confirmedGroupExpiry time.Duration
+	searchCount          int
 
 	checkedCatalog *controller.Catalog
 	removals       removalSummary
@@ -52,7 +60,7 @@ type removalSummary struct {
 	replacementMillisSum int64
 }
 
-// leaseHolder follows a request of methodConfirmLeaders that renews a lease. Release 0.5.0 ignores it, and so always grants.
+// leaseHolder is a request of methodGrantLoginLease.
 type leaseHolder struct {
 	node        ids.Node
 	incarnation ids.Incarnation
@@ -66,16 +74,12 @@ func (h leaseHolder) encode(w *wire.Writer) {
 	w.PutInt(h.version.Number)
 }
 
-// decodeLeaseHolder returns nil for a request that renews no lease.
-func decodeLeaseHolder(r *wire.Reader) *leaseHolder {
-	if len(r.Buffer) == 0 {
-		return nil
-	}
-	return &leaseHolder{ids.Node(r.GetInt()), ids.Incarnation(r.GetUint()), replica.Version{Generation: r.GetUint(), Number: r.GetInt()}}
+func decodeLeaseHolder(r *wire.Reader) leaseHolder {
+	return leaseHolder{ids.Node(r.GetInt()), ids.Incarnation(r.GetUint()), replica.Version{Generation: r.GetUint(), Number: r.GetInt()}}
 }
 
 // isRemoved reports whether the local catalog shows that holder is no member. A newer catalog may have registered it.
-func (s *Service) isRemoved(holder *leaseHolder) bool {
+func (s *Service) isRemoved(holder leaseHolder) bool {
 	registered := s.GetCatalog().Nodes[holder.node]
 	if registered != nil && registered.State == controller.NodeDecommissioned {
 		return true
@@ -112,51 +116,109 @@ func (s *Service) tickLoginLease() {
 		return
 	}
 	lease.nextAttemptTime, lease.leaderlessTopology = s.Now()+loginLeaseRetryDelay, 0
-	if leader := s.Indirect.GetClientGroupView(lease.group).Leader; age < 2*loginLeaseRenewalAge && leader != ids.NoNode {
-		s.requestLoginLease(leader, lease.group)
+	leader := s.Indirect.GetClientGroupView(ids.MetadataGroup).Leader
+	if leader == ids.NoNode {
+		leader = lease.grantor
+	}
+	if age < 2*loginLeaseRenewalAge && leader > 0 {
+		s.requestLoginLease(leader)
 	} else if !s.requestLoginLeaseFromAllLeaders() {
 		lease.leaderlessTopology = topology + 1
 	}
 }
 
-// requestLoginLeaseFromAllLeaders asks each node that leads for one of its groups, and returns false if none leads.
-// Successive calls select different groups, because a leader may be unable to confirm some.
+// requestLoginLeaseFromAllLeaders returns false if no node leads.
 func (s *Service) requestLoginLeaseFromAllLeaders() bool {
 	var leaders []ids.Node
-	ledGroups := map[ids.Node][]ids.Group{}
+	isListed := map[ids.Node]bool{ids.NoNode: true}
 	for _, id := range s.GetCatalog().GetGroupIDs() {
-		if leader := s.Indirect.GetClientGroupView(id).Leader; leader != ids.NoNode {
-			if ledGroups[leader] = append(ledGroups[leader], id); len(ledGroups[leader]) == 1 {
-				leaders = append(leaders, leader)
-			}
+		if leader := s.Indirect.GetClientGroupView(id).Leader; !isListed[leader] {
+			leaders, isListed[leader] = append(leaders, leader), true
 		}
 	}
-	s.lease.searchCount++
 	for _, leader := range leaders {
-		groups := ledGroups[leader]
-		// The multiplier is a prime above any group count, so the index visits every group, and skips runs of similar ones.
-		s.requestLoginLease(leader, groups[s.lease.searchCount%len(groups)*1_000_003%len(groups)])
+		s.requestLoginLease(leader)
 	}
 	return len(leaders) > 0
 }
 
 // requestLoginLease counts the lease from the request, because the answer may be delayed.
-func (s *Service) requestLoginLease(leader ids.Node, id ids.Group) {
+func (s *Service) requestLoginLease(leader ids.Node) {
 	var request wire.Writer
-	request.PutCount(1)
-	request.PutUint(uint64(id))
-	request.PutUint(math.MaxUint64) // the generation and offset of a group count that no leader's exceeds
-	request.PutInt(0)
 	leaseHolder{s.Config.ID, s.Directory.DescribeSelf().Incarnation, s.GetCatalogVersion()}.encode(&request)
 	expiry := s.Now() + loginLeaseDuration
-	s.Indirect.CallByAnyRoute(leader, transport.Control, methodConfirmLeaders, request.Buffer, loginLeaseDuration, func(result rpc.Result) {
+	s.Indirect.CallByAnyRoute(leader, transport.Control, methodGrantLoginLease, request.Buffer, loginLeaseDuration, func(result rpc.Result) {
 		if len(result.Payload) != 1 || result.Payload[0] != 1 || int64(expiry) <= s.lease.expiry.Load() {
 			return
 		}
-		s.lease.group = id
+		s.lease.grantor = leader
 		if previous := s.lease.expiry.Swap(int64(expiry)); time.Duration(previous) <= s.Now() {
 			s.Routes.AdvanceTopologyVersion()
 		}
+	})
+}
+
+// serveLoginLease grants a lease by replying with the byte 1.
+func (s *Service) serveLoginLease(payload []byte, reply func([]byte)) {
+	request := wire.Reader{Buffer: payload}
+	holder := decodeLeaseHolder(&request)
+	id, isFound := s.chooseLeaseGroup()
+	if request.Err != nil || !isFound {
+		reply(nil)
+		return
+	}
+	s.Access.ConfirmLeader(id, func(g *group.Group, err error) {
+		if err != nil || g.IsSealed() || s.isRemoved(holder) {
+			reply(nil)
+			return
+		}
+		s.lease.confirmedGroup, s.lease.confirmedGroupExpiry = id, s.Now()+2*loginLeaseRenewalAge
+		reply([]byte{1})
+	})
+}
+
+// canGrantLease is false for the group of a deleted topic, which a decommission does not move.
+func (s *Service) canGrantLease(id ids.Group) bool {
+	g := s.Groups.FindGroup(id)
+	return g != nil && !g.IsClosed && g.GetLeaderTerm() != 0 && !g.IsSealed()
+}
+
+// chooseLeaseGroup keeps to one group while that confirms, so that the others stay idle. Otherwise successive calls select
+// different groups, because some may have lost their majority unnoticed.
+func (s *Service) chooseLeaseGroup() (id ids.Group, isFound bool) {
+	lease := &s.lease
+	if s.Now() < lease.confirmedGroupExpiry && s.canGrantLease(lease.confirmedGroup) {
+		return lease.confirmedGroup, true
+	}
+	if s.canGrantLease(ids.MetadataGroup) {
+		return ids.MetadataGroup, true
+	}
+	groups := slices.DeleteFunc(slices.Clone(s.GetCatalog().GetGroupIDs()), func(id ids.Group) bool { return !s.canGrantLease(id) })
+	if len(groups) == 0 {
+		return 0, false
+	}
+	lease.searchCount++
+	// The multiplier is a prime above any group count, so the index visits every group, and skips runs of similar ones.
+	return groups[lease.searchCount%len(groups)*1_000_003%len(groups)], true
+}
+
+// mayPredecessorLead reports that a process which this node has replaced may still lead a group, and so renew its own lease:
+// the group has no leader here, this voter has no replica of it, and most of its voters have been replaced.
+func (s *Service) mayPredecessorLead() bool {
+	catalog := s.GetCatalog()
+	wasReplaced := func(id ids.Node) bool {
+		return catalog.Nodes[id] != nil && catalog.Nodes[id].DiskReplacementMillis != 0
+	}
+	if !s.needsLoginLease() || !wasReplaced(s.Config.ID) {
+		return false
+	}
+	return slices.ContainsFunc(catalog.GetGroupIDs(), func(id ids.Group) bool {
+		voters := catalog.Groups[id].Voters
+		if !slices.Contains(voters, s.Config.ID) || s.Groups.FindGroup(id) != nil || catalog.IsHiddenGroup(id) {
+			return false
+		}
+		replacedVoters := slices.DeleteFunc(slices.Clone(voters), func(voter ids.Node) bool { return !wasReplaced(voter) })
+		return 2*len(replacedVoters) > len(voters) && s.Indirect.GetClientGroupView(id).Leader == ids.NoNode
 	})
 }
 

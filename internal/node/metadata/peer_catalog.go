@@ -33,6 +33,8 @@ type catalogVersions struct {
 	Published replica.Version `json:"published"`
 	// LeaseWaitMillis is how long a process that is no longer a member may still hold a loginLease from the sender.
 	LeaseWaitMillis int64 `json:"lease_wait_ms,omitempty"`
+	// MayPredecessorLead means that this wait has no bound; see mayPredecessorLead.
+	MayPredecessorLead bool `json:"may_predecessor_lead,omitempty"`
 }
 
 // peerComparison is what one live peer has answered since the local replica stopped following a leader.
@@ -168,5 +170,6 @@ func (s *Service) serveCatalogVersion(payload []byte, reply func([]byte)) {
 	}
 	reply(rpc.EncodeJSON(catalogVersions{
 		Stored: s.getStoredVersion(), Published: s.GetCatalogVersion(), LeaseWaitMillis: s.getLoginLeaseWait().Milliseconds(),
+		MayPredecessorLead: len(payload) > 0 && s.mayPredecessorLead(),
 	}))
 }

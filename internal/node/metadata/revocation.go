@@ -34,14 +34,20 @@ func (s *Service) awaitAccessChange(committed commandReply, isRevocation, revoke
 // awaitNodes is the part of awaitAccessChange that any node can do.
 func (s *Service) awaitNodes(committed commandReply, isRevocation, revokesCertificates bool, deadline time.Duration, done func(unconfirmedError)) {
 	required := s.getReplyVersion(committed)
-	s.awaitPublication(required, s.GetCatalog().GetNodeIDs(), deadline, 0, func(lagging, unreachable []ids.Node, leaseExpiry time.Duration) {
+	p := &publication{required: required, isRevocation: isRevocation, deadline: deadline}
+	s.awaitPublication(p, s.GetCatalog().GetNodeIDs(), func() {
+		lagging := p.lagging
 		if isRevocation && s.Config.HasAuthentication {
-			lagging = append(lagging, slices.DeleteFunc(unreachable, func(id ids.Node) bool { return s.hasEndedLogins(id, required, revokesCertificates) })...)
+			lagging = append(lagging, slices.DeleteFunc(p.unreachable, func(id ids.Node) bool { return s.hasEndedLogins(id, required, revokesCertificates) })...)
 		}
 		slices.Sort(lagging)
 		switch {
-		case len(lagging) == 0 && isRevocation && leaseExpiry > s.Now():
-			s.Loop.After(leaseExpiry-s.Now(), func() { done("") })
+		case len(lagging) == 0 && len(p.replaced) > 0:
+			done(unconfirmedError(fmt.Sprintf("the change is committed, but the servers that nodes %v have replaced may still lead a group, and accept "+
+				"the previous access; stop them, and repeat the command after 'pacelog group recover' of each group without a leader",
+				slices.Sorted(slices.Values(p.replaced)))))
+		case len(lagging) == 0 && isRevocation && p.leaseExpiry > s.Now():
+			s.Loop.After(p.leaseExpiry-s.Now(), func() { done("") })
 		case len(lagging) == 0:
 			done("")
 		case isRevocation:
@@ -62,32 +68,41 @@ func (s *Service) hasEndedLogins(id ids.Node, required replica.Version, revokesC
 		!revokesCertificates && process.IsStopped && process.Generation == required.Generation && !s.lacksVersion(required)
 }
 
-// awaitPublication asks nodes until each has published required or is unreachable by any route, or until deadline.
-// It raises leaseExpiry to the time from which no removed process holds a loginLease from a node that has answered.
-func (s *Service) awaitPublication(
-	required replica.Version, nodes []ids.Node, deadline, leaseExpiry time.Duration, done func(lagging, unreachable []ids.Node, leaseExpiry time.Duration),
-) {
-	var lagging, unreachable []ids.Node
-	openCount, payload := len(nodes), rpc.EncodeJSON(required)
+// publication is the state of awaitPublication.
+type publication struct {
+	required     replica.Version
+	isRevocation bool
+	deadline     time.Duration
+
+	lagging, unreachable []ids.Node
+	// replaced are the nodes whose previous processes may hold a loginLease indefinitely. It is empty unless isRevocation.
+	replaced []ids.Node
+	// leaseExpiry is the time from which no removed process holds a loginLease from a node that has answered.
+	leaseExpiry time.Duration
+}
+
+// awaitPublication asks nodes until each has published p.required or is unreachable by any route, or until p.deadline.
+func (s *Service) awaitPublication(p *publication, nodes []ids.Node, done func()) {
+	p.lagging, p.replaced = nil, nil
+	openCount, payload := len(nodes), rpc.EncodeJSON(p.required)
 	for _, id := range nodes {
 		s.Indirect.CallWithRouteSearch(id, transport.Control, methodGetCatalogVersion, payload, propagationCallTimeout, func(result rpc.Result) {
 			var versions catalogVersions
-			if result.Err == nodeerr.ErrUnavailable {
-				unreachable = append(unreachable, id)
-			} else if json.Unmarshal(result.Payload, &versions) != nil || versions.Published.IsBefore(required) {
-				lagging = append(lagging, id)
+			switch {
+			case result.Err == nodeerr.ErrUnavailable:
+				p.unreachable = append(p.unreachable, id)
+			case json.Unmarshal(result.Payload, &versions) != nil || versions.Published.IsBefore(p.required):
+				p.lagging = append(p.lagging, id)
+			case versions.MayPredecessorLead && p.isRevocation: // It is asked again, because a new group may be about to start.
+				p.replaced = append(p.replaced, id)
 			}
-			leaseExpiry = max(leaseExpiry, s.Now()+min(time.Duration(versions.LeaseWaitMillis)*time.Millisecond, maxLoginLeaseWait))
+			p.leaseExpiry = max(p.leaseExpiry, s.Now()+min(time.Duration(versions.LeaseWaitMillis)*time.Millisecond, maxLoginLeaseWait))
 			switch openCount--; {
 			case openCount > 0:
-			case len(lagging) == 0 || s.IsStopped() || s.Now() >= deadline:
-				done(lagging, unreachable, leaseExpiry)
+			case len(p.lagging)+len(p.replaced) == 0 || s.IsStopped() || s.Now() >= p.deadline:
+				done()
 			default:
-				s.Loop.After(propagationRetryDelay, func() {
-					s.awaitPublication(required, lagging, deadline, leaseExpiry, func(lagging, later []ids.Node, leaseExpiry time.Duration) {
-						done(lagging, append(unreachable, later...), leaseExpiry)
-					})
-				})
+				s.Loop.After(propagationRetryDelay, func() { s.awaitPublication(p, slices.Concat(p.lagging, p.replaced), done) })
 			}
 		})
 	}
