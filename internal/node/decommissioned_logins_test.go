@@ -165,7 +165,7 @@ func TestDeletedTopicWithMostGroupsInterruptsNoLogin(t *testing.T) {
 		Name: "large", GroupCount: len(assignments), ReplicaCount: 1, Assignments: assignments,
 	}})
 	s.createSoleReplica(leader, holder)
-	leader.executeCommand(t, controller.Command{DeleteTopic: &controller.DeleteTopic{Name: "large"}})
+	leader.executeCommand(t, controller.Command{DeleteTopic: &controller.DeleteTopic{Name: "large", IsUndoable: true}})
 	s.runFor(3 * time.Second)
 	s.cutPower(leader, other)
 	require.False(t, s.scheduler.RunUntil(func() bool { return !holder.admitsOperator() }, time.Minute))
