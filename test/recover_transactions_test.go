@@ -7,13 +7,16 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"pacelog/internal/api"
+	"pacelog/internal/ids"
 	"pacelog/test/testcluster"
 )
 
@@ -129,6 +132,70 @@ func TestRecoveryKeepsACommitWithALostMarkerAfterLaterAborts(t *testing.T) {
 			waitForOutput(c, expectedText+"plain\n", "consume", "events")
 		})
 	}
+}
+
+// The second transaction starts while the first one's marker is pending, and the coordinator dies before it stores its completion.
+func TestRepeatedMarkerCoversNoRecordOfTheNextTransaction(t *testing.T) {
+	if testing.Short() {
+		t.Skip("recovers two clusters")
+	}
+	t.Parallel()
+	for name, first := range map[string]kgo.TransactionEndTry{"commit": kgo.TryCommit, "abort": kgo.TryAbort} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{})
+			c.CreateTopic(api.CreateTopicRequest{Name: "events", GroupCount: 1, ReplicaCount: 1})
+			holder := c.WaitForLeader("events:0")
+			id, coordinator := findRemoteCoordinator(t, c, holder)
+			client := newTransactionalClient(c, id, "events", kgo.TransactionTimeout(15*time.Minute), transactionProtocols["version1"])
+			writeTransaction(t, client, "k=first")
+			c.Pause(holder)
+			var resumption sync.WaitGroup
+			resumption.Go(func() {
+				time.Sleep(100 * time.Millisecond)
+				c.Resume(holder)
+			})
+			require.NoError(t, client.EndTransaction(t.Context(), first))
+			writeTransaction(t, client, "k=opening")
+			resumption.Wait()
+			require.NoError(t, client.ProduceSync(t.Context(), kgo.StringRecord("second")).FirstErr())
+			c.Kill(coordinator)
+			recoverWithDamage(t, c, func() { c.Restart(coordinator) }, func(content []byte) []int {
+				return []int{bytes.Index(content, []byte(markerTexts[first])), bytes.Index(content, []byte("opening"))}
+			})
+			expectedText := "plain\n"
+			if err := client.EndTransaction(t.Context(), !first); first == kgo.TryCommit {
+				require.NoError(t, err)
+				expectedText = "first\nplain\n"
+			} else {
+				require.Error(t, err, "the commit would lack its intact record")
+			}
+			c.MustRun("plain\n", "produce", "events")
+			waitForOutput(c, expectedText, "consume", "events")
+		})
+	}
+}
+
+// findRemoteCoordinator returns a transactional ID whose coordinator is not excluded.
+func findRemoteCoordinator(t *testing.T, c *testcluster.Cluster, excluded ids.Node) (id string, coordinator ids.Node) {
+	client, number := c.NewKafkaClient(), 0
+	c.WaitUntil("another node coordinates an ID", func(ctx context.Context) error {
+		number++
+		id = fmt.Sprint("id", number)
+		request := kmsg.NewPtrFindCoordinatorRequest()
+		request.CoordinatorType, request.CoordinatorKeys = 1, []string{id}
+		response, err := request.RequestWith(ctx, client)
+		if err != nil {
+			return err
+		}
+		require.Len(t, response.Coordinators, 1)
+		found := response.Coordinators[0]
+		if coordinator = ids.Node(found.NodeID); found.ErrorCode != 0 || coordinator == excluded {
+			return fmt.Errorf("got node %d and error code %d", coordinator, found.ErrorCode)
+		}
+		return nil
+	})
+	return id, coordinator
 }
 
 // The transaction "second" is open during the outage. It must either fail to commit, or be visible.

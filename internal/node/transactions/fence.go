@@ -95,8 +95,14 @@ func (s *Service) serveFence(payload []byte, reply func([]byte)) {
 	}
 	s.startRequest(&request{id: p.active[index].id, done: finish, attempt: func(p *partition, e *entry) (bool, error) {
 		isCommitting = e.isCommit && listsGroup(&e.ended) && e.ended.Epoch == producer.Epoch && !e.mayHaveLostLaterTransactions()
-		if listsGroup(&e.ongoing) {
-			p.abortEntry(e) // It does nothing while markers are pending, but then no group has opened the transaction.
+		switch {
+		case !listsGroup(&e.ongoing) || !e.mayHaveOpenedOngoing():
+		case !e.hasPendingMarkers():
+			p.abortEntry(e)
+		case e.ongoing.ProducerID == e.producer.ID: // The abort must follow the markers, one of which waits for this reply.
+			e.fenceProducer(p)
+			e.deadline = 0
+			return true, nil
 		}
 		return false, nil
 	}})

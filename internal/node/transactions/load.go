@@ -88,6 +88,7 @@ func (p *partition) finishLoad() {
 	for element := p.byUpdate.Front(); element != nil; element = element.Next() {
 		e := element.Value.(*entry)
 		e.deadline = p.service.Now() + e.timeout
+		e.mayMarkersBeWritten = e.isOngoing() && e.hasPendingMarkers() && !e.isOngoingHeld
 		if e.loadedOffset < lossEnd { // A recovery may have lost a later record.
 			e.fenceProducer(p)
 			p.writer.markDirty(e)

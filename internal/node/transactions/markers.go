@@ -7,12 +7,13 @@ import (
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/replica"
+	"pacelog/internal/version"
 	"pacelog/internal/wire"
 )
 
 // startMarkers ends e.ended in each of its groups, once its outcome has committed.
 func (p *partition) startMarkers(e *entry) {
-	e.markedSerial = e.ended.Serial
+	e.markedSerial, e.markerStartTime = e.ended.Serial, p.service.Now()
 	p.writer.waitForEntry(e, 0, func(err error) {
 		if err == nil {
 			job := &markerJob{partition: p, entry: e}
@@ -30,12 +31,21 @@ func (p *partition) finishMarker(e *entry, id ids.Group) {
 		return
 	}
 	e.ended.groups, e.completionTime = nil, p.service.Now()
-	// No group opens the ongoing transaction before this has committed. So stored markers that are pending prove to any later
-	// coordinator that it has no records.
-	if p.noteUpdate(e); e.isOngoing() {
-		p.writer.markDirty(e)
+	p.noteUpdate(e)
+	if e.mayMarkersBeWritten = false; e.isOngoingHeld {
+		e.isOngoingHeld = false
+		p.writer.markDirty(e) // The blocked requests wait for this write.
 	}
 	p.retryBlockedRequests(e)
+}
+
+// holdOngoingIfMarkersAreLate sets state.isOngoingHeld. That costs the ongoing transaction one more write, so prompt markers go without.
+func (p *partition) holdOngoingIfMarkersAreLate(e *entry) {
+	if e.isOngoing() && !e.mayHaveOpenedOngoing() && !e.isOngoingHeld && p.service.Now() >= e.markerStartTime+lateMarkerDelay &&
+		p.service.Directory.GetClusterVersion() >= version.Cluster6 {
+		e.isOngoingHeld = true
+		p.writer.markDirty(e)
+	}
 }
 
 func (p *partition) retryBlockedRequests(e *entry) {
@@ -60,8 +70,7 @@ func (s *Service) serveMarker(payload []byte, reply func([]byte)) {
 		return
 	}
 	// After a loss, a marker may cover only the records that the coordinator can vouch for, which its outcome tells.
-	if open := g.FindProposedTransaction(marker.ProducerID); open != nil && open.Transaction == marker.Transaction &&
-		(open.HasSuccessor() || marker.IsCommit && g.MayHaveLaterRecords(open)) {
+	if open := g.FindProposedTransaction(marker.ProducerID); open != nil && open.Transaction == marker.Transaction && g.MayHaveLaterRecords(open) {
 		s.resolveTransaction(g, marker.Transaction, requestRetry)
 		return
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"pacelog/internal/ids"
-"pacelog/internal/node/group"
+	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/replica"
 	"pacelog/internal/wire"
@@ -200,7 +200,7 @@ func (s *state) getOutcome(asked replica.Transaction) outcome {
 		return outcomeCommitBeforeNext
 	case (asked != s.ended.Transaction || !s.isCommit) && !s.commitRun.contains(asked.Serial):
 		return outcomeAbort
-	case !s.isCommit || s.mayHaveLostLaterTransactions() || s.isOngoing() && s.ongoing.ProducerID == asked.ProducerID && !s.hasPendingMarkers():
+	case !s.isCommit || s.mayHaveLostLaterTransactions() || s.mayHaveOpenedOngoing() && s.ongoing.ProducerID == asked.ProducerID:
 		return outcomeCommitBeforeNext
 	}
 	return outcomeCommit
@@ -220,8 +220,11 @@ func (s *Service) serveOutcome(payload []byte, reply func([]byte)) {
 		id: asked.ID, permit: permit,
 		attempt: func(p *partition, e *entry) (bool, error) {
 			if forcesAbort && asked == e.ongoing.Transaction {
+				if e.hasPendingMarkers() { // see state.mayMarkersBeWritten
+					return false, ErrMarkersPending
+				}
 				e.forcedSerial = asked.Serial
-				p.abortEntry(e) // No marker is pending, because a group has opened the transaction.
+				p.abortEntry(e)
 			}
 			if result = (outcomeReply{outcome: e.getOutcome(asked)}); result.outcome == outcomeCommitBeforeNext && e.isCommit &&
 				e.ongoing.ProducerID == asked.ProducerID && !e.mayHaveLostLaterTransactions() && !e.isInEarlierRun(asked.Serial) {

@@ -24,6 +24,8 @@ const (
 	// completionDelay is how long an idle ID waits before it stores that its markers are written. Its next request
 	// stores that anyway. Without it, the next coordinator only repeats the markers.
 	completionDelay = time.Second
+	// lateMarkerDelay is the age from which pending markers hold the ongoing transaction.
+	lateMarkerDelay = 250 * time.Millisecond
 )
 
 // partition is one group of controller.TransactionsTopic during one term of this node. Its memory is ahead of the log:
@@ -64,7 +66,8 @@ type entry struct {
 
 	deadline time.Duration // of the ongoing transaction
 	// markedSerial is the last transaction whose markers this partition has started.
-	markedSerial uint64
+	markedSerial    uint64
+	markerStartTime time.Duration
 	// forcedSerial is the last transaction that an operator has aborted in this term.
 	forcedSerial uint64
 	// completionTime, unless 0, is when the last marker was written, which no write has recorded yet.
@@ -210,6 +213,7 @@ func (p *partition) sweep() {
 		if e.isOngoing() && (now >= e.deadline || e.isInherited(p) && p.getAge(e.ongoing.startTime) >= e.timeout) && !p.isHoldingCommits() {
 			p.abortEntry(e)
 		}
+		p.holdOngoingIfMarkersAreLate(e)
 		if e.completionTime != 0 && now >= e.completionTime+completionDelay {
 			p.writer.markDirty(e)
 		}

@@ -58,6 +58,12 @@ type state struct {
 	commitRun serialRange
 	// earlierRuns precede commitRun, newest first. An abort or a recovery has followed each. Its elements are never modified.
 	earlierRuns []serialRange
+
+	// No group opens the ongoing transaction while markers are pending, but their completion is usually stored only later.
+	// isOngoingHeld promises that it is stored first. It is false before version.Cluster6.
+	isOngoingHeld bool
+	// mayMarkersBeWritten is set by a load without that promise. It is not stored.
+	mayMarkersBeWritten bool
 }
 
 // maxEarlierRunCount bounds state.earlierRuns, which is part of every record of its ID.
@@ -81,6 +87,11 @@ type environment interface {
 func (s *state) isOngoing() bool { return s.ongoing.Serial != 0 }
 
 func (s *state) hasPendingMarkers() bool { return len(s.ended.groups) > 0 }
+
+// mayHaveOpenedOngoing reports whether a group may have records of an ongoing transaction.
+func (s *state) mayHaveOpenedOngoing() bool {
+	return s.isOngoing() && (!s.hasPendingMarkers() || s.mayMarkersBeWritten)
+}
 
 // hasEndedInEpoch reports whether the current producer has ended a transaction without a bump of its epoch.
 func (s *state) hasEndedInEpoch() bool {
@@ -251,6 +262,7 @@ const (
 	endedTag
 	commitRunTag   // from version.Cluster6
 	earlierRunsTag // likewise
+	heldTag        // likewise
 )
 
 // encode returns the value of the record whose key is the transactional ID.
@@ -283,6 +295,9 @@ func (s *state) encode() []byte {
 	}
 	if len(s.earlierRuns) > 0 {
 		w.PutField(earlierRunsTag, s.encodeEarlierRuns)
+	}
+	if s.isOngoingHeld {
+		w.PutField(heldTag, func(field *wire.Writer) { field.PutBool(true) })
 	}
 	return w.Buffer
 }
@@ -322,6 +337,8 @@ func decodeState(id string, value []byte) (state, error) {
 			s.commitRun = serialRange{s.ended.Serial - field.GetUint(), s.ended.Serial - field.GetUint()}
 		case earlierRunsTag:
 			s.decodeEarlierRuns(field)
+		case heldTag:
+			s.isOngoingHeld = field.GetBool()
 		default:
 			field.Fail()
 		}
