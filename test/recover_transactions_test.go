@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -174,6 +175,42 @@ func TestRepeatedMarkerCoversNoRecordOfTheNextTransaction(t *testing.T) {
 			waitForOutput(c, expectedText, "consume", "events")
 		})
 	}
+}
+
+// The recovered log ends with a record of the aborted transaction, and has lost the entry that opened it.
+func TestCommitDuringAnOutageRevealsNoEarlierAbortedRecord(t *testing.T) {
+	if testing.Short() {
+		t.Skip("recovers a cluster")
+	}
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.CreateTopic(api.CreateTopicRequest{Name: "events", GroupCount: 1, ReplicaCount: 1})
+	c.CreateTopic(api.CreateTopicRequest{Name: "other", GroupCount: 1})
+	client := newTransactionalClient(c, "id", "events", kgo.TransactionTimeout(15*time.Minute), transactionProtocols["version1"])
+	runTransaction(t, client, kgo.TryAbort, "k=opening", "k=aborted")
+	writeTransaction(t, client, "k=second")
+	for range 3 {
+		c.MustRun("later\n", "produce", "other")
+	}
+	recoverWithDamage(t, c, func() { require.NoError(t, client.EndTransaction(t.Context(), kgo.TryCommit)) }, func(content []byte) []int {
+		positions := []int{bytes.Index(content, []byte("opening"))}
+		const pageBytes = 4096
+		end := bytes.Index(content, []byte("second")) + 2*pageBytes
+		for position := bytes.Index(content, []byte(markerTexts[kgo.TryAbort])); position < end; position += pageBytes {
+			positions = append(positions, position)
+		}
+		return positions
+	})
+	c.MustRun("plain\n", "produce", "events")
+	require.Contains(t, c.MustRun("", "consume", "events", "--uncommitted"), "aborted")
+	var output string
+	c.WaitUntil("the transaction ends", func(context.Context) error {
+		if output = c.MustRun("", "consume", "events"); output == "" {
+			return errors.New("no record is committed")
+		}
+		return nil
+	})
+	require.Equal(t, "plain\n", output)
 }
 
 // findRemoteCoordinator returns a transactional ID whose coordinator is not excluded.

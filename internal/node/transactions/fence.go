@@ -20,7 +20,7 @@ func (s *Service) needsFence(g *group.Group, open *replica.OpenTransaction) bool
 }
 
 // abortOpenTransaction writes the abort marker of the producer's open transaction in g. One without an ID commits instead,
-// if it proves to be the one whose commit marker the coordinator is sending.
+// if the coordinator is sending a commit marker, and vouches for all records of that epoch.
 func (s *Service) abortOpenTransaction(g *group.Group, producerID int64, done func(error)) {
 	open, term := *g.FindProposedTransaction(producerID), g.GetTerm()
 	marker := replica.MarkerProposal{Transaction: open.Transaction, CoordinatorEpoch: -1}
@@ -69,7 +69,8 @@ func (s *Service) fenceProducer(id ids.Group, transaction replica.Transaction, d
 }
 
 // serveFence runs on a coordinator. It aborts the producer's ongoing transaction if that may have records in the calling
-// group, and replies whether that group still lacks the marker of a commit in the producer's epoch.
+// group, and replies whether that group still lacks the marker of a commit in the producer's epoch, in which nothing has aborted.
+// After an abort, the group's records may be those of that transaction, whose marker was lost with the log's end.
 func (s *Service) serveFence(payload []byte, reply func([]byte)) {
 	r := wire.Reader{Buffer: payload}
 	coordinatorGroup, producer, id := ids.Group(r.GetUint()), decodeProducer(&r), ids.Group(r.GetUint())
@@ -94,7 +95,7 @@ func (s *Service) serveFence(payload []byte, reply func([]byte)) {
 		return
 	}
 	s.startRequest(&request{id: p.active[index].id, done: finish, attempt: func(p *partition, e *entry) (bool, error) {
-		isCommitting = e.isCommit && listsGroup(&e.ended) && e.ended.Epoch == producer.Epoch && !e.mayHaveLostLaterTransactions()
+		isCommitting = e.hasEpochOnlyCommits && listsGroup(&e.ended) && e.ended.Epoch == producer.Epoch && !e.mayHaveLostLaterTransactions()
 		switch {
 		case !listsGroup(&e.ongoing) || !e.mayHaveOpenedOngoing():
 		case !e.hasPendingMarkers():

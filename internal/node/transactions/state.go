@@ -56,6 +56,8 @@ type state struct {
 	// commitRun is the latest transactions that committed in a row, for a group that has lost the marker of one. It is empty
 	// before version.Cluster6.
 	commitRun serialRange
+	// hasEpochOnlyCommits means that every transaction with the producer ID and epoch of ended has committed. It is stored with commitRun.
+	hasEpochOnlyCommits bool
 	// earlierRuns precede commitRun, newest first. An abort or a recovery has followed each. Its elements are never modified.
 	earlierRuns []serialRange
 
@@ -122,6 +124,8 @@ func (s *state) endOngoing(isCommit bool) {
 		}
 		s.commitRun.last = s.ongoing.Serial
 	}
+	isFirstInEpoch := s.ended.Serial == 0 || s.ended.ProducerID != s.ongoing.ProducerID || s.ended.Epoch != s.ongoing.Epoch
+	s.hasEpochOnlyCommits = isCommit && (isFirstInEpoch || s.hasEpochOnlyCommits)
 	s.ended, s.ongoing, s.isCommit = s.ongoing, transaction{}, isCommit
 }
 
@@ -291,6 +295,7 @@ func (s *state) encode() []byte {
 		w.PutField(commitRunTag, func(field *wire.Writer) {
 			field.PutUint(s.ended.Serial - s.commitRun.first)
 			field.PutUint(s.ended.Serial - s.commitRun.last)
+			field.PutBool(s.hasEpochOnlyCommits)
 		})
 	}
 	if len(s.earlierRuns) > 0 {
@@ -335,6 +340,7 @@ func decodeState(id string, value []byte) (state, error) {
 			s.ended, s.isCommit = decodeTransaction(id, field), field.GetBool()
 		case commitRunTag:
 			s.commitRun = serialRange{s.ended.Serial - field.GetUint(), s.ended.Serial - field.GetUint()}
+			s.hasEpochOnlyCommits = len(field.Buffer) > 0 && field.GetBool()
 		case earlierRunsTag:
 			s.decodeEarlierRuns(field)
 		case heldTag:

@@ -216,6 +216,16 @@ func TestCoordinatorKnowsItsLatestRunsOfCommits(t *testing.T) {
 	}
 }
 
+func TestCoordinatorKnowsWhetherAnEpochHasAnAbort(t *testing.T) {
+	s := newTestState(t)
+	for index, step := range []struct{ isCommit, bumpsEpoch, hasEpochOnlyCommits bool }{
+		{true, false, true}, {true, false, true}, {false, false, false}, {true, false, false}, {true, true, false}, {true, true, true}, {false, true, false}, {true, true, true},
+	} {
+		require.NoError(t, s.runEnd(s.begin(), step.isCommit, step.bumpsEpoch))
+		require.Equal(t, step.hasEpochOnlyCommits, s.hasEpochOnlyCommits, "step %d", index)
+	}
+}
+
 func TestCoordinatorKnowsACommitAfterAnyNumberOfAborts(t *testing.T) {
 	s := newTestState(t)
 	require.NoError(t, s.runEnd(s.begin(), true, false))
