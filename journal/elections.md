@@ -33,8 +33,8 @@ The peer's reported delay is not used. It includes its disk, and a node with a s
 
 ## Ranked candidates
 
-Voters campaign in member order after the lost leader, 70 ms apart, and 300 ms later for each of a gap and a
-quarantined node. A voter whose log is ahead of a pre-vote's does not wait for its rank, because that candidate may be
+Voters campaign in member order after the lost leader, 70 ms apart, and 300 ms later for each of a gap, a
+quarantined node, and a node that is overloaded or unfit now, which counts as quarantined too. A voter whose log is ahead of a pre-vote's does not wait for its rank, because that candidate may be
 unable to win. Vote requests wait for the candidate's disk. Sending them at once would save one fsync, but a
 candidate that crashes, loses unsynced entries and campaigns in the same term again could count a vote that was
 granted for its longer log.

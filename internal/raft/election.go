@@ -21,7 +21,7 @@ const (
 const (
 	// rankInterval separates the candidates of one election, so that votes do not split.
 	rankInterval = 70 * time.Millisecond
-	// lowPriorityDelay is added once for a gap and once for a node without NormalPriority.
+	// lowPriorityDelay is added once for a gap, and once for each step from NormalPriority to UnfitPriority.
 	lowPriorityDelay = 300 * time.Millisecond
 	// preVoteInterval is short: a voter may notice a silent leader's failure a heartbeat after the candidate.
 	preVoteInterval = 60 * time.Millisecond
@@ -85,10 +85,7 @@ func (g *Group) getElectionDelay() time.Duration {
 	if !g.status.IsComplete {
 		delay += lowPriorityDelay
 	}
-	if g.host.GetElectionPriority() != NormalPriority {
-		delay += lowPriorityDelay
-	}
-	return delay
+	return delay + time.Duration(min(g.host.GetElectionPriority(), UnfitPriority))*lowPriorityDelay
 }
 
 func (g *Group) scheduleElection(cause Cause, delay time.Duration) {

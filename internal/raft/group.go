@@ -87,7 +87,8 @@ type ElectionPriority uint8
 const (
 	NormalPriority     ElectionPriority = iota
 	LowPriority                         // campaigns only after every replica of NormalPriority has had its turn
-	FailedDiskPriority                  // campaigns like LowPriority, and its disk is full or failing
+	UnfitPriority                       // campaigns after those of LowPriority too, because its node is slow now
+	FailedDiskPriority                  // campaigns like UnfitPriority, and its disk is full or failing
 	Ineligible                          // never campaigns
 )
 

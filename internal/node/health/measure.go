@@ -145,7 +145,9 @@ func (m *Monitor) UpdateHealth(latencyTarget time.Duration) {
 		m.electionPriority = raft.Ineligible
 	case m.health.IsFailed:
 		m.electionPriority = raft.FailedDiskPriority
-	case m.health.IsInElectionBackoff || m.health.IsOverloaded || m.IsDrained(m.Config.ID):
+	case m.health.IsOverloaded || m.health.IsUnfit():
+		m.electionPriority = raft.UnfitPriority
+	case m.health.IsInElectionBackoff || m.IsDrained(m.Config.ID):
 		m.electionPriority = raft.LowPriority
 	default:
 		m.electionPriority = raft.NormalPriority

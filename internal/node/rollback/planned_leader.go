@@ -119,7 +119,7 @@ func (d *Detector) isRestartedGroup(g *group.Group, answers voterStates) bool {
 
 // advancePlannedLeader follows each poll and each extension of the log.
 func (d *Detector) advancePlannedLeader(g *group.Group) {
-	if !getState(g).voteFloor.plan.isPlannedLeader || g.HasHadLeader() || g.GetElectionPriority() > raft.LowPriority {
+	if !getState(g).voteFloor.plan.isPlannedLeader || g.HasHadLeader() || g.GetElectionPriority() >= raft.FailedDiskPriority {
 		return
 	}
 	g.CampaignFirst()
