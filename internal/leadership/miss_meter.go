@@ -10,6 +10,8 @@ const (
 	longBucketCount  = 30
 	// recentBucketCount is how long a successor must have served well after an episode of misses, and that episode's longest duration.
 	recentBucketCount = 6
+	// Misses belong to one episode until there has been none for episodeGap.
+	episodeGap = 300 * time.Millisecond
 	// baseRoundTripPeriod is half of the longest time for which a LinkMeter remembers its shortest round trip.
 	baseRoundTripPeriod = 4 * time.Second
 )
@@ -19,8 +21,8 @@ const (
 type MissShare struct {
 	// Total counts every miss. A successor is judged by it.
 	Total float64
-	// Recurring omits the two worst seconds, because a transfer cannot undo a stall that has ended. A leader is
-	// judged by it. It is 0 if the short window has no miss.
+	// Recurring omits the two worst seconds, or one longer episode after its end, because a transfer cannot undo a stall
+	// that has ended. A leader is judged by it. It is 0 if the short window has no miss.
 	Recurring float64
 	// Ongoing is Total without the worst episode before the last recentBucketCount seconds, and Recent is the part of Recurring
 	// in those seconds. This second pair keeps a successor's one past episode from counting for the whole long window.
@@ -40,6 +42,20 @@ type MissMeter struct {
 	buckets     [longBucketCount + 1]time.Duration // the missed time, by the interval in which the wait ended
 	newestIndex int64
 	countedEnd  time.Duration // keeps overlapping waits from counting twice
+	// episodeStartIndex is the first bucket of the latest episode.
+	episodeStartIndex int64
+	// longEpisode is the latest one with more than two buckets. It may be in progress.
+	longEpisode missEpisode
+}
+
+type missEpisode struct {
+	firstIndex, lastIndex int64
+	endTime               time.Duration
+}
+
+// isOmitted reports whether the bucket index belongs to the episode, and that has ended by now.
+func (e missEpisode) isOmitted(now time.Duration, index int64) bool {
+	return e.endTime != 0 && now-e.endTime > episodeGap && e.firstIndex <= index && index <= e.lastIndex
 }
 
 // ObserveWait records that the stage served nothing for the duration wait, which ends at now.
@@ -52,6 +68,12 @@ func (m *MissMeter) ObserveWait(now, wait, latencyTarget time.Duration) {
 	for expired := max(m.newestIndex, index-bucketCount) + 1; expired <= index; expired++ {
 		m.buckets[expired%bucketCount] = 0
 	}
+	if m.countedEnd == 0 || start-m.countedEnd > episodeGap {
+		m.episodeStartIndex = index
+	}
+	if index-m.episodeStartIndex >= 2 {
+		m.longEpisode = missEpisode{m.episodeStartIndex, index, end}
+	}
 	m.newestIndex, m.countedEnd = index, end
 	m.buckets[index%bucketCount] = min(m.buckets[index%bucketCount]+end-start, MissInterval)
 }
@@ -63,18 +85,22 @@ func (m *MissMeter) GetShare(now time.Duration) (share MissShare) {
 		return share
 	}
 	var sums [longBucketCount + 1]time.Duration // by age
-	var sum, worst, secondWorst, worstEpisode time.Duration
+	var sum, worst, secondWorst, worstEpisode, endedSum time.Duration
 	hasRecentMiss := false
 	for age := int64(1); age <= longBucketCount; age++ {
 		if index := currentIndex - age; index >= 0 && index <= m.newestIndex {
 			missed := m.buckets[index%int64(len(m.buckets))]
 			sum, worst, secondWorst = sum+missed, max(worst, missed), max(secondWorst, min(worst, missed))
+			if m.longEpisode.isOmitted(now, index) {
+				endedSum += missed
+			}
 		}
+		recurringSum := sum - max(worst+secondWorst, endedSum)
 		if sums[age] = sum; age >= 2*recentBucketCount {
 			worstEpisode = max(worstEpisode, sum-sums[age-recentBucketCount])
 		}
 		if age == recentBucketCount {
-			share.Recent = getTimeShare(sum-worst-secondWorst, shortBucketCount-2)
+			share.Recent = getTimeShare(recurringSum, shortBucketCount-2)
 		}
 		if age == shortBucketCount {
 			hasRecentMiss = sum > 0
@@ -82,7 +108,7 @@ func (m *MissMeter) GetShare(now time.Duration) (share MissShare) {
 		if age == shortBucketCount || age == longBucketCount {
 			share.Total = max(share.Total, getTimeShare(sum, age))
 			if hasRecentMiss {
-				share.Recurring = max(share.Recurring, getTimeShare(sum-worst-secondWorst, age-2))
+				share.Recurring = max(share.Recurring, getTimeShare(recurringSum, age-2))
 			}
 		}
 	}
