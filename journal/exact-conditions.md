@@ -73,14 +73,15 @@ After all voters of a group have restarted, its [preferred leader](../docs/conce
 It is skipped if its writes take longer than the latency target and a majority is five times as fast.
 
 A node that meets the condition of `latency` logs `fitness to lead changed`, whether or not it leads anything. It is quarantined until a minute
-after its last miss, and sends rack-aware consumers to the leader while the condition holds. One or two stalls move nothing.
+after its last miss, and sends rack-aware consumers to the leader while the condition holds. One or two stalls move nothing, nor does one longer episode once it has ended for 300 ms.
 If its peers have under 60% of its traffic, it first hands over the excess, and the rest only if it still misses the target 4 s later.
 
 ## Packet loss
 
 A loss of 1% or more between nodes, or between one node and its Kafka producers, moves that node's groups for `latency`: within about 20 s at 1%, and 10 s at 5%.
-The second case needs Linux, a few hundred appends per second and node, and peers whose own producers have no such loss. Three quarters of the node's client
-addresses must be affected, and at least three, so a few bad mobile links move nothing. A proxy counts as one address.
+The second case needs Linux and peers whose own producers have no such loss. Three quarters of the node's client
+addresses must be affected, and at least three, so a few bad mobile links move nothing. Behind a trusted proxy, the addresses are those that it names.
+Its times hold from a few hundred appends per second and node. Below that, a loss of 5% takes about 1,000 appends, and one of 1% about 5,000.
 
 A loss of only the packets toward the node, or on HTTP connections, moves nothing. And a node without groups has no producers to measure, so it gets groups again after each
 quarantine, and keeps them for a minute. In these cases, run `pacelog node drain N` until the link is repaired.

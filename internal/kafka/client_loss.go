@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"net"
 	"sync/atomic"
 
 	"pacelog/internal/node"
@@ -32,9 +31,8 @@ func (s *Server) sampleClientLosses(connections []*connection) {
 			continue
 		}
 		if counters, isKnown := getSegmentCounters(c.socket.Socket); isKnown {
-			// The link ends at a proxy, whichever client that names.
-			host := c.socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
-			segments.AddSegments(host, int64(counters.sent-c.losses.counters.sent), int64(counters.retransmitted-c.losses.counters.retransmitted))
+			// Loss toward a proxy counts for its clients. A proxy serves all nodes, so the peers show whether it causes that loss.
+			segments.AddSegments(c.clientAddress.Addr(), int64(counters.sent-c.losses.counters.sent), int64(counters.retransmitted-c.losses.counters.retransmitted))
 			c.losses.counters = counters
 			sampleCount++
 		}

@@ -19,9 +19,19 @@ const (
 	unseenLossCount = 2
 	// minClientLossIntervalCount lets the peers' reports of a common loss arrive, and ignores a brief one.
 	minClientLossIntervalCount = 3
+	// maxSuspectSegmentCount suffices to show a loss of 1% in three quarters of the buckets.
+	maxSuspectSegmentCount = 16_384
 )
 
 type segmentCounts struct{ sent, retransmitted int64 }
+
+// getMissShare returns the share of appends with a retransmission, or 0 without any segment.
+func (c segmentCounts) getMissShare() float64 {
+	if c.sent == 0 {
+		return 0
+	}
+	return min(1, float64(packetsPerAppend*c.retransmitted)/float64(c.sent))
+}
 
 // ClientSegments counts the TCP segments of responses to producers. A retransmitted one has missed the latency target.
 type ClientSegments [clientBucketCount]segmentCounts
@@ -43,16 +53,18 @@ func (s *ClientSegments) addAll(other *ClientSegments) {
 	}
 }
 
-// getMissBound returns a share of appends that the client links are unlikely to exceed, or 0 without any segment.
-func (s *ClientSegments) getMissBound() float64 {
-	var total segmentCounts
+func (s *ClientSegments) getTotal() (total segmentCounts) {
 	for _, counts := range s {
 		total = segmentCounts{total.sent + counts.sent, total.retransmitted + counts.retransmitted}
 	}
-	if total.sent == 0 {
-		return 0
-	}
-	return min(1, float64(packetsPerAppend*(total.retransmitted+unseenLossCount))/float64(total.sent))
+	return total
+}
+
+// getMissBound returns a share of appends that the client links are unlikely to exceed, or 0 without any segment.
+func (s *ClientSegments) getMissBound() float64 {
+	total := s.getTotal()
+	total.retransmitted += unseenLossCount
+	return total.getMissShare()
 }
 
 // getCommonMissShare returns the share of appends that most client hosts lose.
@@ -60,7 +72,7 @@ func (s *ClientSegments) getCommonMissShare() float64 {
 	var shares []float64
 	for _, counts := range s {
 		if counts.sent > 0 {
-			shares = append(shares, min(1, float64(packetsPerAppend*counts.retransmitted)/float64(counts.sent)))
+			shares = append(shares, counts.getMissShare())
 		}
 	}
 	if len(shares) < minClientBucketCount {
@@ -74,6 +86,9 @@ func (s *ClientSegments) getCommonMissShare() float64 {
 type clientLossMeter struct {
 	intervals   [clientWindowLength]ClientSegments
 	newestIndex int64
+	// suspect has the segments since the window's total loss began to exceed the peers'. With little traffic, the window has
+	// too few per bucket to show that most hosts share that loss.
+	suspect ClientSegments
 	// missBound is the latest ClientSegments.getMissBound.
 	missBound float64
 	// lossIntervalCount is the number of consecutive evaluations that attributed a loss to this node.
@@ -97,13 +112,16 @@ func (m *clientLossMeter) attributeLoss(now time.Duration, peers []PeerOutcome) 
 		window.addAll(&m.intervals[index])
 	}
 	m.missBound = window.getMissBound()
-	share, betterCount := window.getCommonMissShare(), 0
-	for _, peer := range peers {
-		if bound := peer.Health.ClientMissBound; bound > 0 && missRatio*bound < share {
-			betterCount++
+	totalShare := window.getTotal().getMissShare()
+	if !exceedsPeerLoss(totalShare, peers) {
+		m.suspect = ClientSegments{}
+	} else if m.suspect.getTotal().sent > maxSuspectSegmentCount {
+		for index, counts := range m.suspect {
+			m.suspect[index] = segmentCounts{counts.sent / 2, counts.retransmitted / 2}
 		}
 	}
-	if m.lossIntervalCount++; share <= maxMissShare || !isAtLeastHalf(betterCount, len(peers)) {
+	share := max(window.getCommonMissShare(), min(totalShare, m.suspect.getCommonMissShare()))
+	if m.lossIntervalCount++; !exceedsPeerLoss(share, peers) {
 		m.lossIntervalCount = 0
 	}
 	if m.lossIntervalCount < minClientLossIntervalCount {
@@ -112,8 +130,20 @@ func (m *clientLossMeter) attributeLoss(now time.Duration, peers []PeerOutcome) 
 	return share
 }
 
+// exceedsPeerLoss reports whether share misses the target, and half of the peers show far less on their client links.
+func exceedsPeerLoss(share float64, peers []PeerOutcome) bool {
+	betterCount := 0
+	for _, peer := range peers {
+		if bound := peer.Health.ClientMissBound; bound > 0 && missRatio*bound < share {
+			betterCount++
+		}
+	}
+	return share > maxMissShare && isAtLeastHalf(betterCount, len(peers))
+}
+
 // ObserveClientSegments records the segments that a front end has counted since its previous call.
 func (m *Monitor) ObserveClientSegments(now time.Duration, segments *ClientSegments) {
 	m.clientLosses.expireIntervals(now)
 	m.clientLosses.intervals[m.clientLosses.newestIndex%clientWindowLength].addAll(segments)
+	m.clientLosses.suspect.addAll(segments)
 }

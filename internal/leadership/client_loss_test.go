@@ -27,12 +27,16 @@ func (p clientPopulation) drawSegments(random *rand.Rand) *ClientSegments {
 	return &segments
 }
 
-// findUnfitTime returns when the first of three nodes becomes unfit, or 0 if none does within a minute. There is no
-// loss before time 0.
 func findUnfitTime(populations [3]clientPopulation) time.Duration {
-	random := rand.New(rand.NewPCG(1, 0))
+	return findUnfitTimeWithin(time.Minute, 1, populations)
+}
+
+// findUnfitTimeWithin returns when the first of three nodes becomes unfit, or 0 if none does within timeout. There is no
+// loss before time 0.
+func findUnfitTimeWithin(timeout time.Duration, seed uint64, populations [3]clientPopulation) time.Duration {
+	random := rand.New(rand.NewPCG(seed, 0))
 	var monitors [3]Monitor
-	for elapsed := -clientWindowLength * MissInterval; elapsed < time.Minute; elapsed += MissInterval {
+	for elapsed := -clientWindowLength * MissInterval; elapsed < timeout; elapsed += MissInterval {
 		var reports []PeerOutcome
 		for index := range monitors {
 			reports = append(reports, PeerOutcome{Link: &LinkMeter{}, HasReport: true, Health: Health{ClientMissBound: monitors[index].clientLosses.missBound}})
@@ -79,5 +83,17 @@ func TestLossOfTheClientsMakesNoNodeUnfit(t *testing.T) {
 		"peers with few responses": {mobile, {hostCount: 200, responsesPerSecond: 5, lossRate: 0.02}},
 	} {
 		require.Zero(t, findUnfitTime(populations), name)
+	}
+}
+
+func TestClientLossWithLittleTrafficIsAttributedOnlyIfMostHostsShareIt(t *testing.T) {
+	t.Parallel()
+	clean := clientPopulation{hostCount: 100, responsesPerSecond: 20}
+	lossy, badHosts := clean, clean
+	lossy.lossRate, badHosts.badHostCount = 0.05, 10
+	for seed := range uint64(10) {
+		require.Positive(t, findUnfitTimeWithin(2*time.Minute, seed, [3]clientPopulation{lossy, clean, clean}), "seed %d", seed)
+		require.Zero(t, findUnfitTimeWithin(10*time.Minute, seed, [3]clientPopulation{badHosts, clean, clean}), "seed %d", seed)
+		require.Zero(t, findUnfitTimeWithin(10*time.Minute, seed, [3]clientPopulation{lossy, lossy, lossy}), "seed %d", seed)
 	}
 }

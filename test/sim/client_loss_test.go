@@ -54,7 +54,39 @@ func TestPacketLossOnClientLinksAloneMovesTheGroups(t *testing.T) {
 	})
 }
 
-// The other nodes have no clients, and each host of this one sends only a few appends.
+func TestPacketLossOnLightlyUsedClientLinksMovesTheGroupsToPeersWithClients(t *testing.T) {
+	t.Parallel()
+	runGrayScenario(t, func(s *scenario, groups []ids.Group) {
+		s.setClientLoss(newUniformLoss(0.05), newUniformLoss(0))
+		hostIndex := 0
+		for end := s.getTime() + 2*time.Minute; s.getTime() < end && countLedGroups(s.leader, groups) > 0; s.scheduler.RunFor(100 * time.Millisecond) {
+			hostIndex++
+			for index := range groups { // 20 appends per second and node
+				s.addProducer(plainProducer, groups[(index+hostIndex*len(groups)/clientHostCount)%len(groups)]).produce([]batch.Record{{Key: []byte("key")}})
+			}
+		}
+		require.Zero(t, countLedGroups(s.leader, groups))
+	})
+}
+
+// Without groups, the node has no producers whose loss it could measure.
+func TestNodeWithLastingClientLossGetsNoGroupsAgain(t *testing.T) {
+	t.Parallel()
+	runGrayScenario(t, func(s *scenario, groups []ids.Group) {
+		s.setClientLoss(newUniformLoss(0.05), newUniformLoss(0))
+		s.runClientLoad(10*time.Second, groups)
+		require.Zero(t, countLedGroups(s.leader, groups))
+		s.scheduler.RunFor(2 * time.Minute)
+		var err error
+		if groupCount := countLedGroups(s.leader, groups); groupCount > 0 {
+			err = fmt.Errorf("the node with packet loss leads %d groups again", groupCount)
+		}
+		expectedtest.RequireFailure(t, err, "groups again")
+	})
+}
+
+// The other nodes have no clients, and each host of this one sends only a few appends. The nodes observe the same if the
+// clients cause the loss, as in the last case of TestPacketLossOfTheClientsMovesNoLeader.
 func TestPacketLossOnLightlyUsedClientLinksMovesTheGroups(t *testing.T) {
 	t.Parallel()
 	runGrayScenario(t, func(s *scenario, groups []ids.Group) {
