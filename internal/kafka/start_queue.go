@@ -22,6 +22,8 @@ const (
 	// Each startInterval starts one waiting connection while the loop is that late, and otherwise one more than the
 	// previous did.
 	startInterval = 20 * time.Millisecond
+	// maxPriorityAge is how much earlier than the newest waiter another may have been accepted to start before it.
+	maxPriorityAge = 250 * time.Millisecond
 	// maxStartDelay bounds the wait of a connection.
 	maxStartDelay = 5 * time.Second
 	// peekBytes hold a PROXY header and a health probe, or the header of a request.
@@ -30,7 +32,8 @@ const (
 
 // startQueue delays accepted connections while the node cannot answer its established ones in time. A client whose request
 // times out sends it again on a new connection. If all of those were served, every answer would be too late, and the node
-// would do nothing but read retries. The newest starts first, because its client is the least likely to have given up.
+// would do nothing but read retries. The newest start first, because their clients are the least likely to have given up,
+// and among them the one whose client has connected least often, so that a new client need not outlast the retries of others.
 // A health probe waits for one startInterval. See journal/retry-storms.md.
 type startQueue struct {
 	ctx             context.Context
@@ -48,6 +51,7 @@ type startQueue struct {
 type startWaiter struct {
 	conn       *net.TCPConn
 	acceptTime time.Time
+	source     uint64 // see hashSource; set with the first input
 }
 
 func (q *startQueue) getCount() int {
@@ -67,7 +71,7 @@ func (q *startQueue) tryAdd(conn *net.TCPConn) bool {
 		q.goroutines.Go(q.releaseWaiters)
 	}
 	q.count++
-	q.arrivals = append(q.arrivals, startWaiter{conn, time.Now()})
+	q.arrivals = append(q.arrivals, startWaiter{conn: conn, acceptTime: time.Now()})
 	return true
 }
 
@@ -82,6 +86,7 @@ func (q *startQueue) exchangeWaiters(heldCount int) (arrivals []startWaiter) {
 
 func (q *startQueue) releaseWaiters() {
 	var waiters, unknown []startWaiter // oldest first; unknown ones may be health probes
+	var arrivals arrivalCounts
 	for startCount := 0; ; {
 		if unknown = append(unknown, q.exchangeWaiters(len(waiters)+len(unknown))...); len(waiters)+len(unknown) == 0 {
 			return
@@ -96,21 +101,37 @@ func (q *startQueue) releaseWaiters() {
 			case bytes.HasSuffix(input, []byte(adminapi.HealthProbe)):
 				q.startConnection(waiter.conn)
 			case isStopped || len(input) > 0 || time.Since(waiter.acceptTime) > probeTimeout:
+				waiter.source = hashSource(waiter.conn, input)
+				arrivals.addArrival(waiter.acceptTime, waiter.source)
 				waiters = append(waiters, waiter)
 			default:
 				return false
 			}
 			return true
 		})
-		for remainingCount := startCount; len(waiters) > 0 && (remainingCount > 0 || isStopped); waiters = waiters[:len(waiters)-1] {
-			if q.releaseWaiter(waiters[len(waiters)-1]) {
+		for remainingCount := startCount; len(waiters) > 0 && (remainingCount > 0 || isStopped); {
+			index := chooseWaiter(waiters, &arrivals)
+			if q.releaseWaiter(waiters[index]) {
 				remainingCount--
 			}
+			waiters = slices.Delete(waiters, index, index+1)
 		}
 		for ; len(waiters) > 0 && time.Since(waiters[0].acceptTime) >= maxStartDelay; waiters = waiters[1:] {
 			q.releaseWaiter(waiters[0])
 		}
 	}
+}
+
+// chooseWaiter returns the index of the next connection to start. waiters is not empty, and has the oldest first.
+func chooseWaiter(waiters []startWaiter, arrivals *arrivalCounts) int {
+	chosenIndex := len(waiters) - 1
+	oldestTime, lowestCount := waiters[chosenIndex].acceptTime.Add(-maxPriorityAge), arrivals.bySource[waiters[chosenIndex].source]
+	for index := chosenIndex - 1; index >= 0 && lowestCount > 1 && !waiters[index].acceptTime.Before(oldestTime); index-- {
+		if count := arrivals.bySource[waiters[index].source]; count < lowestCount {
+			chosenIndex, lowestCount = index, count
+		}
+	}
+	return chosenIndex
 }
 
 // releaseWaiter starts a connection, unless its client has given up.

@@ -61,7 +61,7 @@ func TestLateLoopStartsHealthProbesFirstAndThenTheNewestConnections(t *testing.T
 	probe, _ := f.acceptClient([]byte(adminapi.HealthProbe))
 	older, _ := f.acceptClient(encodeEmptyProduce(-1, time.Second))
 	newer, _ := f.acceptClient(encodeEmptyProduce(-1, time.Second))
-	f.count, f.arrivals = 3, []startWaiter{{probe, time.Now()}, {older, time.Now()}, {newer, time.Now()}}
+	f.count, f.arrivals = 3, []startWaiter{{conn: probe, acceptTime: time.Now()}, {conn: older, acceptTime: time.Now()}, {conn: newer, acceptTime: time.Now()}}
 	f.releaseWaiters()
 	for _, expected := range []*net.TCPConn{probe, newer, older} {
 		require.Same(t, expected, <-f.started)
@@ -72,6 +72,47 @@ func TestLateLoopStartsHealthProbesFirstAndThenTheNewestConnections(t *testing.T
 	f.goroutines.Wait()
 	f.inputDelay.Store(0)
 	require.False(t, f.tryAdd(newer))
+}
+
+func TestNewClientStartsBeforeTheNewerRetriesOfOthers(t *testing.T) {
+	t.Parallel()
+	encodeRequest := func(clientID string) string {
+		return string(kmsg.NewRequestFormatter(kmsg.FormatterClientID(clientID)).AppendRequest(nil, &kmsg.ApiVersionsRequest{}, 1))
+	}
+	encodeProxyHeader := func(host byte) string {
+		return proxySignature + string([]byte{proxyCommandRelay, 0x11, 0, 12, 192, 0, 2, host, 192, 0, 2, 1, 1, 1, 1, 1})
+	}
+	const tlsRecord = "\x16\x03\x01\x00\x0b\x01\x00\x00\x07\x03\x03\x00\x00\x01"
+	for name, test := range map[string]struct {
+		newInput    string
+		retryInputs [2]string
+	}{
+		"client ID":                {encodeRequest("new"), [2]string{encodeRequest("old"), encodeRequest("old")}},
+		"client ID behind a proxy": {encodeProxyHeader(7) + encodeRequest("new"), [2]string{encodeProxyHeader(7) + encodeRequest("old"), encodeProxyHeader(7) + encodeRequest("old")}},
+		"address with TLS":         {encodeProxyHeader(8) + tlsRecord + "a", [2]string{encodeProxyHeader(7) + tlsRecord + "b", encodeProxyHeader(7) + tlsRecord + "c"}},
+	} {
+		f, acceptTime := newStartQueueFixture(t), time.Now()
+		for _, input := range []string{test.newInput, test.retryInputs[0], test.retryInputs[1]} {
+			accepted, _ := f.acceptClient([]byte(input))
+			require.Eventually(t, func() bool {
+				received, _ := peekInput(accepted)
+				return len(received) == len(input)
+			}, time.Minute, time.Millisecond)
+			f.arrivals = append(f.arrivals, startWaiter{conn: accepted, acceptTime: acceptTime})
+		}
+		newClient := f.arrivals[0].conn
+		f.releaseWaiters()
+		require.Same(t, newClient, <-f.started, name)
+	}
+}
+
+func TestTruncatedInputHasASource(t *testing.T) {
+	t.Parallel()
+	accepted, _ := newStartQueueFixture(t).acceptClient(nil)
+	input := append([]byte(ipv4ProxyHeader), encodeEmptyProduce(-1, time.Second)...)
+	for length := range len(input) {
+		require.NotPanics(t, func() { hashSource(accepted, input[:length:length]) }, "%d bytes", length)
+	}
 }
 
 func TestDelayedConnectionIsDroppedOnlyAfterItsClientHasGivenUp(t *testing.T) {
@@ -95,6 +136,6 @@ func TestDelayedConnectionIsDroppedOnlyAfterItsClientHasGivenUp(t *testing.T) {
 			input, isClosed := peekInput(accepted)
 			return len(input) > 0 && isClosed == test.isClosed
 		}, time.Minute, time.Millisecond)
-		require.Equal(t, test.isStarted, f.releaseWaiter(startWaiter{accepted, time.Now().Add(-maxStartDelay)}), name)
+		require.Equal(t, test.isStarted, f.releaseWaiter(startWaiter{conn: accepted, acceptTime: time.Now().Add(-maxStartDelay)}), name)
 	}
 }
