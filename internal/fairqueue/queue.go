@@ -54,7 +54,7 @@ type Queue[T any] struct {
 	groupCount  int
 	busyPeriod  uint64 // increases whenever the empty queue gets a flow
 	phase       uint16
-	hasTimeouts bool // a retry has arrived since a service last emptied the queue
+	hasTimeouts bool // an item has timed out, or a retry has arrived, since a service last emptied the queue
 }
 
 // GetGroupCount returns the number of groups with a queued flow.
@@ -116,6 +116,9 @@ func (q *Queue[T]) PushRetry(flow *Flow[T], size int, firstAttemptTime time.Dura
 	flow.Group.retries.SetKey(&flow.turn, int64(firstAttemptTime))
 	q.updateRetryTurn(flow.Group)
 }
+
+// RecordTimeout notes that an item has waited in vain. Its client may send no retry, or none that is recognized as one.
+func (q *Queue[T]) RecordTimeout() { q.hasTimeouts = true }
 
 func (q *Queue[T]) addFlow(flow *Flow[T], size int, isRetry bool) {
 	if q.groupCount == 0 {

@@ -27,6 +27,9 @@ One round over a leader's 20 groups takes about 5 s in the first column, where t
 
 **Cost.** Fewer than 150 paused clients return sooner, and upload their refused batches more often.
 
+**Clients without retries.** The rank applied only after a retry on the same connection. Appends that were never repeated, or came by HTTP, were served in random order: in the simulator, 72 of 300 groups got
+none of 484 commits. Any timeout in the queue now starts the ranking (`TestNoGroupStarvesIfClientsSendNoRetries`: 6 of 90 groups without a record before, none now).
+
 **What remains.** Shares are equal, so a partition with more than its share still drains last. Its newest record waited 44 to 54 s after the fix, and 37 to 63 s before. With many clients, a partition
 that only one of them uses can still wait for a pause of 15 s.
 

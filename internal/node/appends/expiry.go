@@ -52,6 +52,7 @@ func (r *Request) awaitsOnlyItsTurn() bool {
 
 // refuseExpired answers an append whose turn has not come in time. Its retry keeps its age, and is told when to return.
 func (s *Service) refuseExpired(request *Request) {
+	s.queue.RecordTimeout()
 	request.Stream.keepFirstAttemptTime(request.Group, request.getFirstAttemptTime())
 	request.retryDelay = s.retries.addRetry(request, s.Now(), s.Admission.GetDrainRate())
 	request.refuseForLoad(nodeerr.ErrOverloaded)
