@@ -17,6 +17,8 @@ election, or the candidate's own timer ran out during the second write.
 | Send requests at once | 0 of 60 | Unsafe. After a crash, a late vote for unsynced entries would count for a shorter log. Replies would have to repeat the log's end, which changes a peer message |
 | Send them once the log is durable, in parallel with the write of the own vote | 1 of 200 (seed 128, not examined) | Chosen. It moves one line |
 
+A later build passed that test with each of the seeds 1 to 150.
+
 ## Why it is safe
 
 A candidate becomes leader only with its own durable vote, so it cannot lead a term twice. If it crashes before that write and campaigns in the same

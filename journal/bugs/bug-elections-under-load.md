@@ -35,6 +35,7 @@ In runs that force transfers, "higher term" counts as forced: in 14 of 500 seeds
 
 **Left open.** Uncommitted entries beyond the WAL's limit, a quarter of the memory, count as a stuck flush and move leaders. The simulator showed it
 once with 2 MiB nodes, and a later attempt did not; the queue tests use 16 MiB. Requiring a pending sync for that verdict was undone: the WAL then outgrew its bound.
+A leader's uncommitted entries have since been [bounded](bug-uncommitted-entries-exceed-memory.md).
 
 **Cost.** An overloaded leader that loses power or its network is replaced up to 4 s later; a killed one is noticed at once. On slow disks,
 a failed election is repeated up to 8 s later. If the live lane accepts frames and delivers none while the control lane works, an idle

@@ -18,12 +18,15 @@ const (
 	Diverged // see peers.Table.HasDivergedPeer
 )
 
+// firstAppendHalfAge is the time without progress at which a group is halfway between the bounds of isAtFirstAppendLimit.
+const firstAppendHalfAge = 10 * time.Second
+
 // Ticket is the part of the window that an append holds until it has an outcome, in bytes.
 type Ticket int
 
-// CheckBounds reports whether the group may take any append now. A bound that is added here also belongs in
+// CheckBounds reports whether the group may take an append of size bytes now. A bound that is added here also belongs in
 // IsBelowNodeBounds or IsBelowReplicaBounds, which together imply Granted.
-func (c *Controller) CheckBounds(g *group.Group) Decision {
+func (c *Controller) CheckBounds(g *group.Group, size int) Decision {
 	needsDisk := !c.Flusher.UpdateDisklessMode(g)
 	switch {
 	case g.ID == ids.MetadataGroup:
@@ -33,7 +36,7 @@ func (c *Controller) CheckBounds(g *group.Group) Decision {
 	case needsDisk && c.Disk.IsFull(), g.IsOutOfSpace():
 		return DiskFull
 	case needsDisk && !c.WAL.CanSaveEntries(), c.isAtUncommittedLimit(getState(g)), c.Compactor.IsAtLeaderBound(g),
-		c.Retention.AwaitsTimeFloor(g):
+		c.isAtFirstAppendLimit(getState(g), size), c.Retention.AwaitsTimeFloor(g):
 		return Overloaded
 	}
 	return Granted
@@ -44,9 +47,26 @@ func (c *Controller) isAtUncommittedLimit(state *groupState) bool {
 	return isMemoryFull || state.isOverdue || c.isAtLaggingLimit(state)
 }
 
+func (c *Controller) getExcessBytes() int { return c.uncommittedBytes - c.Limits.UncommittedBytes*3/2 }
+
+// IsLimitingLargeAppends reports that the uncommitted bytes of other groups may keep a group from taking any large append.
+func (c *Controller) IsLimitingLargeAppends() bool { return c.getExcessBytes() >= 0 }
+
+// isAtFirstAppendLimit bounds the one append that each group may have beyond Limits.UncommittedBytes. Small appends always
+// fit, and add up to that limit at most. Larger ones stop between 1.5 and 2 times the limit, later for a group that has waited
+// longer, or the group whose commit frees the room would always take it again.
+func (c *Controller) isAtFirstAppendLimit(state *groupState, size int) bool {
+	if !c.IsLimitingLargeAppends() || size <= c.Limits.UncommittedBytes/max(1, c.Health.GetHealth().LeaderCount) {
+		return false
+	}
+	age := float64(c.Now() - state.progressTime)
+	return float64(c.getExcessBytes()) >= float64(c.Limits.UncommittedBytes/2)*age/(age+float64(firstAppendHalfAge))
+}
+
 // IsBelowNodeBounds covers the bounds of CheckBounds that need nothing of the replica, which another core has in its cache.
 func (c *Controller) IsBelowNodeBounds(g *group.Group) bool {
-	return !c.Peers.HasDivergedPeer() && !c.Disk.IsFull() && c.WAL.CanSaveEntries() && !c.isAtUncommittedLimit(getState(g))
+	return !c.Peers.HasDivergedPeer() && !c.Disk.IsFull() && c.WAL.CanSaveEntries() && !c.isAtUncommittedLimit(getState(g)) &&
+		!c.IsLimitingLargeAppends()
 }
 
 // IsBelowReplicaBounds covers the other bounds of CheckBounds. It requires a leader, whose shard may call it.

@@ -82,7 +82,7 @@ type Health interface {
 
 // Admission is implemented by admission.Controller.
 type Admission interface {
-	CheckBounds(g *group.Group) admission.Decision
+	CheckBounds(g *group.Group, size int) admission.Decision
 	IsBelowNodeBounds(g *group.Group) bool
 	IsBelowReplicaBounds(g *group.Group) bool
 	CountUncommittedBytes(g *group.Group)

@@ -48,7 +48,7 @@ func (s *Service) attemptAppend(request *Request, hasTurn bool) attemptOutcome {
 	case !followsDispatched && (!hasTurn || !s.UsesShards || g.ID == ids.MetadataGroup || !request.isPlain()):
 	case !hasTurn:
 		return request.deferOrRefuse(appendQueued)
-	case s.canProposeHere(request) && s.Admission.CheckBounds(g) == admission.Granted:
+	case s.canProposeHere(request) && s.Admission.CheckBounds(g, request.getCost()) == admission.Granted:
 		state.defersChecks = s.Admission.IsBelowReplicaBounds(g)
 		s.dispatchAppend(request, false)
 		return appendProposed

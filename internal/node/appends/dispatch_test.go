@@ -38,7 +38,7 @@ func (*dispatchFixture) IsBelowNodeBounds(*group.Group) bool     { return true }
 func (f *dispatchFixture) IsBelowReplicaBounds(*group.Group) bool {
 	return f.decision == admission.Granted
 }
-func (f *dispatchFixture) CheckBounds(*group.Group) admission.Decision {
+func (f *dispatchFixture) CheckBounds(*group.Group, int) admission.Decision {
 	f.checkCount++
 	return f.decision
 }

@@ -169,7 +169,7 @@ func (s *Service) attemptOnLoop(request *Request, hasTurn bool) attemptOutcome {
 	case replica.NewBatch:
 	}
 
-	switch s.Admission.CheckBounds(g) {
+	switch s.Admission.CheckBounds(g, request.getCost()) {
 	case admission.DiskFull:
 		if !request.UsesDiskReserve {
 			request.refuseForLoad(nodeerr.ErrDiskFull)
@@ -334,5 +334,5 @@ func (s *Service) ExpireAppends(g *group.Group) {
 
 // IsDiskFull reports that g, which this node leads, takes only appends with UsesDiskReserve.
 func (s *Service) IsDiskFull(g *group.Group) bool {
-	return s.Admission.CheckBounds(g) == admission.DiskFull
+	return s.Admission.CheckBounds(g, 0) == admission.DiskFull
 }

@@ -83,6 +83,7 @@ type Access interface {
 type Admission interface {
 	GetUncommittedBytes() int
 	IsAtCompactionBound(g *group.Group) bool
+	IsLimitingLargeAppends() bool
 }
 
 // Appends is implemented by appends.Service.

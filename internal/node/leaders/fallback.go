@@ -30,7 +30,8 @@ func (s *Supervisor) findAlternatives(g *group.Group, described *leadership.Grou
 	candidates := slices.Concat(described.FasterLeaders, s.findLeadersBeyondBrokenLinks(g))
 	state.hasSlowLinks = len(candidates) > 0
 	// With nothing to commit and no queue for the node's capacity, only a condition of this replica refuses appends.
-	isBlocked := !hasAppended && !described.IsThrottled && getState(g).commitProgress.GetStallTime() < leadership.PlanInterval
+	isBlocked := !hasAppended && !described.IsThrottled && !s.Admission.IsLimitingLargeAppends() &&
+		getState(g).commitProgress.GetStallTime() < leadership.PlanInterval
 	self := s.Health.GetHealth()
 	g.VisitProgress(func(progress raft.Progress) {
 		node := progress.Member.Node

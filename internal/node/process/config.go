@@ -94,7 +94,7 @@ type Limits struct {
 	CachedBytes int64
 	// WALQueueBytes bounds the records that wait for the disk. Beyond it, a follower drops appends.
 	WALQueueBytes int
-	// UncommittedBytes bounds all groups that the node leads. Beyond it, appends are refused.
+	// UncommittedBytes bounds all groups that the node leads. Beyond it, a group takes at most one append; see package admission.
 	UncommittedBytes int
 	// TailBytes bounds the committed entries kept for followers. Beyond it, a follower rejoins at a checkpoint.
 	TailBytes int
