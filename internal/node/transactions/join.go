@@ -69,7 +69,7 @@ func (s *Service) JoinTransaction(g *group.Group, request *appends.Request, dead
 		}
 		done(err)
 	}
-	call.startAttempt()
+	s.startJoinCall(producer.ID, call)
 }
 
 func (s *Service) openTransaction(g *group.Group, transaction replica.Transaction, pending *join) error {

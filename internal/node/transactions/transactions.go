@@ -66,6 +66,7 @@ type Service struct {
 	isCreatingTopic bool
 	sweepTime       time.Duration
 
+	joinWindows       map[int64]*joinWindow // by producer ID
 	markerQueues      []*markerQueue
 	directMarkerCount int // in flight
 	failedMarkerCount int // that wait for a retry
