@@ -35,9 +35,10 @@ type Limits struct {
 
 // Budget is a bound in bytes that reservations share. It is safe for concurrent use.
 type Budget struct {
-	slowDuration  time.Duration
-	idlePercent   int
-	maxLargeBytes int // large.capacityBytes is lower near the ceiling
+	slowDuration time.Duration
+	idlePercent  int
+	// The capacityBytes of the pools are lower near the ceiling.
+	maxSmallBytes, maxLargeBytes int
 
 	mutex                 sync.Mutex // also guards the budget's reservations and transfers
 	small, large          pool
@@ -78,6 +79,7 @@ func NewBudget(limits Limits) *Budget {
 	return &Budget{
 		slowDuration:  limits.SlowDuration,
 		idlePercent:   limits.IdlePercent,
+		maxSmallBytes: limits.SmallPoolBytes,
 		maxLargeBytes: limits.LargePoolBytes,
 		small:         pool{capacityBytes: limits.SmallPoolBytes},
 		large:         pool{capacityBytes: limits.LargePoolBytes},

@@ -10,6 +10,8 @@ import (
 const (
 	// ceilingPercent of the runtime's soft limit may be live. The rest holds garbage until a collection ends.
 	ceilingPercent = 65
+	// smallCeilingPercent leaves so little room for garbage that collections slow the node, and its appends only wait.
+	smallCeilingPercent = 80
 	// peakHoldTime is how long a peak of live memory applies. It spans the cycle in which the flush releases batches.
 	peakHoldTime = 5 * time.Second
 )
@@ -34,11 +36,13 @@ func (c *ceiling) handleCollection(ctx context.Context) {
 		adjustSoftLimit(liveBytes)
 		adjustGCPercent()
 		c.applyHeadroom(limitBytes/100*ceilingPercent-liveBytes, time.Now())
+		// The waiting appends take about twice their reservation. Without a peak's hold, the pool recovers at the next collection.
+		c.budgets.Appends.resizeSmallPool((limitBytes/100*smallCeilingPercent-liveBytes)/2, 8)
 		runtime.AddCleanup(new(*byte), c.handleCollection, ctx) // runs after the next collection
 	}
 }
 
-// applyHeadroom never shrinks a small pool, which serves the usual appends and fetches. Large appends keep more than
+// applyHeadroom leaves the small pools, which serve the usual appends and fetches. Large appends keep more than
 // the node may have uncommitted, and have the first claim on the headroom.
 func (c *ceiling) applyHeadroom(headroomBytes int, now time.Time) {
 	if headroomBytes <= c.headroomBytes || now.Sub(c.peakTime) > peakHoldTime {
@@ -52,10 +56,18 @@ func (c *ceiling) applyHeadroom(headroomBytes int, now time.Time) {
 
 // resizeLargePool lets the pool's use change by growthBytes, between its limit and that limit over floorDivisor.
 func (b *Budget) resizeLargePool(growthBytes, floorDivisor int) {
+	b.resizePool(&b.large, growthBytes, b.maxLargeBytes/floorDivisor, b.maxLargeBytes)
+}
+
+func (b *Budget) resizeSmallPool(growthBytes, floorDivisor int) {
+	b.resizePool(&b.small, growthBytes, b.maxSmallBytes/floorDivisor, b.maxSmallBytes)
+}
+
+func (b *Budget) resizePool(p *pool, growthBytes, minBytes, maxBytes int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.large.capacityBytes = min(max(b.large.usedBytes+growthBytes, b.maxLargeBytes/floorDivisor), b.maxLargeBytes)
-	b.grantWaiters(&b.large)
+	p.capacityBytes = min(max(p.usedBytes+growthBytes, minBytes), maxBytes)
+	b.grantWaiters(p)
 	b.scheduleRevocation(0)
 }
 

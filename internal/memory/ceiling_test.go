@@ -39,6 +39,27 @@ func TestCeilingCountsMemoryOutsideTheBudgets(t *testing.T) {
 	runtime.KeepAlive(cache)
 }
 
+func TestFewerSmallAppendsWaitWhileLiveMemoryLeavesNoRoomForGarbage(t *testing.T) {
+	runtime.GC()
+	liveBytes, _ := measureLiveBytes()
+	limitBytes := 2*liveBytes + 64<<20
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(limitBytes)))
+	budgets := NewClientBudgets(64 << 20)
+	budgets.EnforceCeiling(t.Context())
+	waitForCapacity := func(expectedBytes int) {
+		require.Eventually(t, func() bool {
+			runtime.GC()
+			budgets.Appends.mutex.Lock()
+			defer budgets.Appends.mutex.Unlock()
+			return budgets.Appends.small.capacityBytes == expectedBytes
+		}, time.Minute, time.Millisecond)
+	}
+	cache := make([]byte, limitBytes)
+	waitForCapacity(6 << 20 / 8)
+	runtime.KeepAlive(cache)
+	waitForCapacity(6 << 20)
+}
+
 func TestClaimsSurviveAShrinkingPool(t *testing.T) {
 	budget := NewBudget(Limits{LargePoolBytes: 32 << 20})
 	holders := []Reservation{budget.NewReservation(nil), budget.NewReservation(nil)}

@@ -26,3 +26,14 @@ func TestReplicasAreIdleAndSyncedWhileTheirBatchesFillTheMemory(t *testing.T) {
 	s.scheduler.RunFor(time.Second)
 	require.Less(t, len(s.groups.ListActiveGroups()), sparseGroupCount/10)
 }
+
+func TestUnsyncedBatchesLeaveTheMemoryOfTheReplicas(t *testing.T) {
+	t.Parallel()
+	s := newSparseNode(t, 15_000)
+	s.scheduler.RunFor(2 * time.Second)
+	s.process.Limits.UnsyncedBytes = s.flusher.GetUnsyncedBytes()
+	s.process.Config.MemorySharePerReplica = 0.5 / sparseGroupCount
+
+	s.scheduler.RunFor(5 * time.Second)
+	require.InDelta(t, 0.45, float64(s.flusher.GetUnsyncedBytes())/float64(s.process.Limits.UnsyncedBytes), 0.05)
+}

@@ -32,6 +32,7 @@ type Node struct {
 	components
 	events       events
 	producerScan process.Scan
+	tickInput    tickInput
 
 	failed    chan struct{}
 	err       error // written before failed is closed

@@ -1,6 +1,10 @@
 package node
 
-import "pacelog/internal/load"
+import (
+	"time"
+
+	"pacelog/internal/load"
+)
 
 // tick runs all periodic work. Each stage reads what the earlier ones have updated in this tick, and what the later
 // ones computed in the previous tick.
@@ -26,63 +30,100 @@ func (n *Node) tick() {
 		n.flusher.StartSyncs() // or rare visits would bound the syncs per second
 		return
 	}
-	n.activity.ActivateReplicas()
-	n.groups.TickSharedGroups()
+	n.tickInput = tickInput{isRecovering: isRecovering, lateness: lateness}
+	n.process.RunVisit(len(visitSteps), func(index int) { visitSteps[index](n) })
+}
+
+// tickInput is what a step of a visit takes from the tick that runs it.
+type tickInput struct {
+	isRecovering bool
+	lateness     time.Duration
+}
+
+// visitSteps are the stages that visit the active replicas. With many of those, a step may run in a later tick than
+// the one before it, after other tasks.
+var visitSteps = []func(n *Node){
+	func(n *Node) {
+		n.process.CountReplicaMemory(len(n.groups.ListGroups()))
+		n.activity.ActivateReplicas()
+		n.groups.TickSharedGroups()
+	},
 
 	// 2. What the replicas may do: the WAL's room, and the verification of the data directory.
-	n.replicas.TickWAL()
-	n.rollback.TickChecks()
+	func(n *Node) {
+		n.replicas.TickWAL()
+		n.rollback.TickChecks()
+	},
 
 	// 3. Consensus and the flush. Replicas that wait for a sync slot get the free ones before others ask.
-	n.flusher.StartSyncs()
-	n.replicas.TickGroups(isRecovering)
-	n.activity.SendDigests()
-	n.access.TickConfirmations()
+	func(n *Node) {
+		n.flusher.StartSyncs()
+		n.replicas.TickConsensus()
+	},
+	func(n *Node) {
+		n.replicas.TickStores(n.tickInput.isRecovering)
+		n.activity.SendDigests()
+		n.access.TickConfirmations()
+	},
 
 	// 4. The roles from stage 3 are announced and checked.
-	n.routes.TickAnnouncements()
-	n.indirect.TickIndirect()
-	n.appends.SampleStalls()
-	n.status.TickReadiness()
+	func(n *Node) {
+		n.routes.TickAnnouncements()
+		n.indirect.TickIndirect()
+	},
+	func(n *Node) {
+		n.appends.SampleStalls()
+		n.status.TickReadiness()
+	},
 
-	// 5. Health, from the backlogs of stages 2 and 3, and then the decisions that read it. Admission reads the WAL's
-	// priority.
+	// 5. Health, from the backlogs of stages 2 and 3, and then the decisions that read it.
+	(*Node).measureLoad,
+	func(n *Node) { n.leaders.TickTransfers() },
+
+	// 6. Background work. Leaders propose decisions only if the metadata service finds the catalog current.
+	func(n *Node) {
+		n.metadata.TickCatalog()
+		n.calls.TickCalls()
+		n.loads.TickLoads()
+		n.metadata.TickCommands()
+		n.disk.PollDisk()
+		n.prober.TickProbes()
+		for disk := range n.costs {
+			n.costs[disk].TickCosts()
+		}
+		n.replicas.TickMaintenance()
+	},
+	func(n *Node) {
+		n.deferral.TickDeferral()
+		n.stores.DeleteNextFile()
+		n.scrubber.TickScrubber()
+		n.reuse.StartTasks()
+		n.recovery.TickQuarantine()
+	},
+	func(n *Node) {
+		n.process.RunScan(&n.producerScan, len(n.groups.ListActiveGroups()), n.tickInput.isRecovering, n.producers.TickProducers)
+		n.peers.RefreshClusterTime()
+	},
+	func(n *Node) { n.backfill.TickBackfill() },
+	func(n *Node) {
+		n.activity.DeactivateReplicas()
+		n.process.TickLog(n.health.GetHealth())
+	},
+}
+
+// measureLoad updates the WAL's priority before admission, which reads it.
+func (n *Node) measureLoad() {
 	latencyTarget := n.metadata.GetCatalog().Settings.LatencyTarget
 	n.leaders.MeasureLeaders(max(latencyTarget, n.scheduler.GetLatencyTarget()))
 	n.health.UpdateWALPriority(latencyTarget)
 	n.process.Load = load.Load{
-		Budget: load.DivideTarget(latencyTarget), LoopDelay: lateness, QueueDelay: n.appends.GetQueueDelay(),
+		Budget: load.DivideTarget(latencyTarget), LoopDelay: n.tickInput.lateness, QueueDelay: n.appends.GetQueueDelay(),
 		Backlog: n.health.GetHealth().Pressure, RoundTrip: n.catchUp.GetBaseRoundTrip(), LinkDelay: n.catchUp.GetLinkDelay(),
 		Redundancy: n.backfill.GetRedundancy(), Commits: n.admission.TakeCommitCounts(), Device: n.scheduler.GetDevice(),
 		ClientBytes: n.process.Counters.AppendBytes + n.process.Counters.ReadBytes,
 	}
 	n.admission.UpdateLimits()
 	n.scheduler.ObserveLoad(n.process.Load)
-	n.leaders.TickTransfers()
-
-	// 6. Background work. Leaders propose decisions only if the metadata service finds the catalog current.
-	n.metadata.TickCatalog()
-	n.calls.TickCalls()
-	n.loads.TickLoads()
-	n.metadata.TickCommands()
-	n.disk.PollDisk()
-	n.prober.TickProbes()
-	for disk := range n.costs {
-		n.costs[disk].TickCosts()
-	}
-	n.replicas.TickMaintenance()
-	n.deferral.TickDeferral()
-	n.stores.DeleteNextFile()
-	n.scrubber.TickScrubber()
-	n.reuse.StartTasks()
-	n.recovery.TickQuarantine()
-	n.process.RunScan(&n.producerScan, len(n.groups.ListActiveGroups()), isRecovering, n.producers.TickProducers)
-	n.peers.RefreshClusterTime()
-	n.backfill.TickBackfill()
-
-	n.activity.DeactivateReplicas()
-	n.process.TickLog(n.health.GetHealth())
-	n.process.EndVisit()
 }
 
 // finishBatch runs after each batch of tasks, so that all groups share frames and WAL writes. A busy node collects

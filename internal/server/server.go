@@ -125,7 +125,8 @@ func (s *server) runNode(ctx context.Context) error {
 		FileSystemIDs: s.directories.fileSystemIDs, Mounts: s.directories.mounts, AbandonsVolume: config.AbandonsVolume,
 		PeerAddress: config.AdvertisedPeerAddress, KafkaAddress: config.AdvertisedKafkaAddress, HTTPAddress: config.AdvertisedHTTPAddress,
 		MemoryLimitBytes: config.MemoryLimitBytes, Version: version.Get(), Experiments: s.dependencies.Experiments,
-		HasAuthentication: s.certificates != nil, ExternalKafkaAddress: config.AdvertisedExternalKafkaAddress,
+		MemorySharePerReplica: computeMemorySharePerReplica(config.MemoryLimitBytes),
+		HasAuthentication:     s.certificates != nil, ExternalKafkaAddress: config.AdvertisedExternalKafkaAddress,
 		WaitBeforeReread: func(cause error) (bool, error) { return wait.waitBeforeReread(ctx, cause) },
 	}, node.Environment{
 		Loop: eventLoop, FS: s.dependencies.FS, Network: network, Logger: logger,

@@ -31,7 +31,7 @@ type Scheduler struct {
 	conditions nodeConditions
 	hasBacklog bool          // of queued activations
 	baseCount  int           // the fewest active replicas since that backlog began
-	visitTime  time.Duration // of the last DeactivateReplicas
+	visitTime  time.Duration // of the last ActivateReplicas
 }
 
 // nodeConditions is the state of the node on which the deadlines of all idle replicas depend.
@@ -78,13 +78,13 @@ func (s *Scheduler) ActivateReplicas() {
 		roomCount = (activationWindow + s.baseCount - activeCount) / 4
 	}
 	minUrgentCount := min(int(minUrgentRate*(s.Now()-s.visitTime).Seconds()), maxImmediateElectionCount)
+	s.visitTime = s.Now()
 	s.hasBacklog = s.Groups.ActivateQueuedGroups(min(max(roomCount, minActivationCount), maxActivationCount), minUrgentCount)
 	s.Groups.ExpireTimers(maxActivationCount / 2)
 }
 
 // DeactivateReplicas follows all periodic work on the replicas.
 func (s *Scheduler) DeactivateReplicas() {
-	s.visitTime = s.Now()
 	s.Groups.DeactivateGroups(func(g *group.Group) (time.Duration, group.IdleTotals) {
 		deadline, _ := s.getDeadline(g)
 		if deadline <= s.Now() || g.IsPinOld() && !s.Flusher.IsSyncQueued(g) {

@@ -31,7 +31,7 @@ func (q *Flusher) isAgedSyncDue(g *group.Group) bool {
 	if now <= dueTime {
 		return false
 	}
-	if hasErasureDeadline(g) || q.unsynced.quietBytes > q.Limits.UnsyncedBytes/quietMemoryDivisor {
+	if hasErasureDeadline(g) || q.unsynced.quietBytes > q.GetUnsyncedTargetBytes()/quietMemoryDivisor {
 		return true
 	}
 	if f.reservedSyncTime <= dueTime {

@@ -69,7 +69,7 @@ func (q *Flusher) addCandidate(g *group.Group, size int64) (isAdded bool) {
 
 // addIdleCandidates acts only if there is an excess, and the idle ones hold over half of Limits.UnsyncedBytes. It returns the bytes that may stay.
 func (q *Flusher) addIdleCandidates() (maxBytes int64) {
-	maxBytes = q.Limits.UnsyncedBytes
+	maxBytes = q.GetUnsyncedTargetBytes()
 	if idle := q.Groups.GetIdleTotals(); q.unsynced.candidateBytes <= maxBytes || idle.UnsyncedBytes-idle.SyncQueuedBytes <= maxBytes/2 {
 		return maxBytes
 	}
@@ -89,7 +89,7 @@ func (q *Flusher) SyncForMemory() {
 		q.SyncEverything(candidate.group)
 	}
 	clear(q.unsynced.candidates)
-	q.cache.trimGroups(q.Limits.CachedBytes)
+	q.cache.trimGroups(q.ScaleLimit(q.Limits.CachedBytes))
 }
 
 // selectExcess returns the candidates without which the others take at most maxBytes.

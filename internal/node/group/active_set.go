@@ -189,12 +189,12 @@ func (t *Table) GetOldestIdlePin() walwriter.Pin { return t.active.oldestPin }
 // DeactivateGroups offers the quiescent replicas that have not changed for some ticks to getDeadline. Each becomes idle until the time
 // that it returns, unless that has passed.
 func (t *Table) DeactivateGroups(getDeadline func(*Group) (time.Duration, IdleTotals)) {
-	now, tickCount := t.Now(), t.GetTickCount()
+	now, tickCount := t.Now(), t.GetDueTickCount() // a replica that was activated since has missed steps of this visit
 	for _, shard := range t.shards {
 		s, keptCount := &shard.activity, 0
 		for _, g := range shard.ListActiveGroups() {
 			var deadline, tickDeadline time.Duration
-			if tickCount-g.activity.activationTick >= minActiveTickCount && !g.isDirty {
+			if g.activity.activationTick+minActiveTickCount <= tickCount && !g.isDirty {
 				tickDeadline = g.GetTickDeadline()
 			}
 			if tickDeadline > now {

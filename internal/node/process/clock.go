@@ -12,12 +12,6 @@ const (
 	IdleTickInterval  = 100 * time.Millisecond
 	idleDelay         = 2 * time.Second
 	idleVisitInterval = 300 * time.Millisecond
-	// A visit of replicasPerTick active replicas takes a quarter of a tick. With more of them, visits are rarer in proportion.
-	replicasPerTick = 2500
-	// That depends on the processor and on the replicas' work. A visit of at least minTimedVisitCount replicas is therefore also
-	// followed by a pause of visitPauseFactor times its duration, or each message would wait for a visit.
-	minTimedVisitCount = 512
-	visitPauseFactor   = 2
 	// PauseThreshold is the lateness of a tick from which the process counts as having been paused.
 	PauseThreshold = 150 * time.Millisecond
 )
@@ -47,12 +41,13 @@ func (c *Context) scheduleTick(delay time.Duration) {
 
 // IsDue reports whether a task with this period has come up since the last visit. phase staggers tasks.
 func (c *Context) IsDue(period time.Duration, phase uint64) bool {
-	return (c.tickCount+phase)%uint64(period/TickInterval) < c.tickCount-c.visitedCount
+	tickCount := c.GetDueTickCount()
+	return (tickCount+phase)%uint64(period/TickInterval) < tickCount-c.visitedCount
 }
 
 // GetMinDelay returns a time that passes before the tick in which IsDue next holds.
 func (c *Context) GetMinDelay(period time.Duration, phase uint64) time.Duration {
-	return period - time.Duration((c.tickCount+phase)%uint64(period/TickInterval)+1)*TickInterval
+	return period - time.Duration((c.GetDueTickCount()+phase)%uint64(period/TickInterval)+1+c.visit.lateTickCount)*TickInterval
 }
 
 // StartTicker records the start of the process. The caller runs the first tick; each BeginTick schedules the next.
@@ -72,30 +67,12 @@ func (c *Context) BeginTick(isActive bool) (lateness time.Duration) {
 		c.lastActivity = c.Now()
 	}
 	c.isIdle = c.Now()-c.lastActivity > idleDelay
-	if c.isIdle {
+	if c.isIdle && c.visit.nextStepIndex == 0 {
 		c.scheduleTick(IdleTickInterval)
 	} else {
 		c.scheduleTick(TickInterval)
 	}
 	return lateness
-}
-
-// IsVisitDue reports whether this tick visits the groups. Such a tick ends with EndVisit.
-func (c *Context) IsVisitDue(activeCount int) bool {
-	tickCount := c.tickCount - c.visitedCount
-	c.visitStartTime, c.isVisitTimed = c.Loop.Now(), activeCount >= minTimedVisitCount
-	return time.Duration(tickCount)*TickInterval >= idleVisitInterval ||
-		!c.isIdle && uint64(activeCount) <= max(tickCount, 1)*replicasPerTick && (!c.isVisitTimed || c.visitStartTime >= c.visitPauseEnd)
-}
-
-// GetVisitedTickCount returns the tick count at the last EndVisit.
-func (c *Context) GetVisitedTickCount() uint64 { return c.visitedCount }
-
-func (c *Context) EndVisit() {
-	if c.visitedCount, c.visitPauseEnd = c.tickCount, 0; c.isVisitTimed {
-		now := c.Loop.Now()
-		c.visitPauseEnd = now + visitPauseFactor*(now-c.visitStartTime)
-	}
 }
 
 // ClearCachedTime ends a batch of tasks.

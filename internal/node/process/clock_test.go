@@ -8,6 +8,7 @@ import (
 
 	"pacelog/internal/loop"
 	"pacelog/internal/node/componenttest"
+	"pacelog/internal/node/process"
 )
 
 func TestPeriodicWorkKeepsItsRateOnAnIdleNode(t *testing.T) {
@@ -56,4 +57,41 @@ func TestSlowVisitsLeaveMostOfTheLoopToOtherWork(t *testing.T) {
 	c.Loop.Post(tick)
 	f.RunFor(10 * time.Second)
 	require.InDelta(t, 0.3, busy.busyTime.Seconds()/c.Now().Seconds(), 0.04)
+}
+
+func TestSlowVisitYieldsBetweenItsStepsAndMissesNoPeriodicTask(t *testing.T) {
+	const stepCount, stepDuration = 10, 12 * time.Millisecond
+	f := componenttest.NewFixture(t)
+	c, busy := f.Context, &busyLoop{Loop: f.Context.Loop}
+	c.Loop = busy
+	var longestTick time.Duration
+	var dueCounts [stepCount]uint64
+	var scan process.Scan
+	tick := func() {
+		startTime := busy.busyTime
+		if c.BeginTick(true); c.IsVisitDue(2000) {
+			c.RunVisit(stepCount, func(index int) {
+				busy.busyTime += stepDuration
+				countIfDue := func() {
+					if c.IsDue(time.Second, 7) {
+						dueCounts[index]++
+					}
+				}
+				if index == stepCount/2 {
+					c.RunScan(&scan, 2000, false, countIfDue)
+				} else {
+					countIfDue()
+				}
+			})
+		}
+		longestTick = max(longestTick, busy.busyTime-startTime)
+	}
+	c.StartTicker(tick)
+	c.Loop.Post(tick)
+	f.RunFor(time.Minute)
+	require.Equal(t, stepDuration, longestTick)
+	require.Less(t, busy.busyTime, c.Now()*34/100)
+	for _, dueCount := range dueCounts {
+		require.InDelta(t, 60, dueCount, 1)
+	}
 }

@@ -24,6 +24,9 @@ type Config struct {
 	MemoryLimitBytes int64 // scales every byte bound of the node
 	Version          string
 	Experiments      Experiments
+	// MemorySharePerReplica is the fraction of the memory that the state of one replica takes. It is 0 in virtual time, where
+	// MemoryLimitBytes scales a test down and bounds no process.
+	MemorySharePerReplica float64
 	// OtherDataDirectories are like DataDirectory. On an existing node, their order and which is DataDirectory do not matter.
 	OtherDataDirectories []string
 	// FileSystemIDs has equal values for the data directories that share their capacity. It may be nil.

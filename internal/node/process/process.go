@@ -25,6 +25,8 @@ type Context struct {
 	UsesShards bool
 	Arrivals   Arrivals // since the latest tick
 
+	replicaShare float64 // of the memory; see CountReplicaMemory
+
 	cachedNow      time.Duration
 	cachedWallTime time.Time
 	startTime      time.Duration
@@ -33,13 +35,12 @@ type Context struct {
 	tickDeadline time.Duration
 	timerID      uint64 // a timer with another ID has been replaced
 	// tickCount counts TickIntervals. visitedCount is its value at the last visit of the groups.
-	tickCount                     uint64
-	visitedCount                  uint64
-	visitStartTime, visitPauseEnd time.Duration
-	isVisitTimed                  bool
-	lastActivity                  time.Duration
-	isIdle                        bool
-	onTick                        func()
+	tickCount    uint64
+	visitedCount uint64
+	visit        visitState
+	lastActivity time.Duration
+	isIdle       bool
+	onTick       func()
 }
 
 // Arrivals counts appends that have arrived.

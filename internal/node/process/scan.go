@@ -18,11 +18,13 @@ type Scan struct {
 // time since the previous call of run.
 func (c *Context) RunScan(s *Scan, replicaCount int, isUrgent bool, run func()) {
 	period := uint64(min(1+(replicaCount-1)/replicasPerScanTick, MaxScanTickCount))
-	if !isUrgent && (c.tickCount+s.Phase)%period >= c.tickCount-s.tickCount {
+	// A posted scan can run while a visit is suspended, and so be ahead of it.
+	tickCount := max(c.GetDueTickCount(), s.tickCount)
+	if !isUrgent && (tickCount+s.Phase)%period >= tickCount-s.tickCount {
 		return
 	}
 	visitedCount := c.visitedCount
-	c.visitedCount, s.tickCount = s.tickCount, c.tickCount
+	c.visitedCount, s.tickCount = min(s.tickCount, c.GetDueTickCount()), tickCount
 	run()
 	c.visitedCount = visitedCount
 }

@@ -37,7 +37,7 @@ func (m *Manager) StartProducers() {
 
 func (m *Manager) TickProducers() {
 	m.budget.ReadWindowBytes = m.Scheduler.GetWindowBytes(iosched.ColdRead)
-	groups, memoryBytes, maxTableBytes := m.Groups.ListActiveGroups(), m.Groups.GetIdleTotals().ProducerBytes, m.Limits.ProducerBytes/2
+	groups, memoryBytes, maxTableBytes := m.Groups.ListActiveGroups(), m.Groups.GetIdleTotals().ProducerBytes, m.getEvictionBytes()
 	if m.isEvictionNeeded() {
 		groups, memoryBytes, maxTableBytes = m.Groups.ListGroups(), 0, m.computeMaxTableBytes()
 	}
@@ -59,20 +59,23 @@ func (m *Manager) TickProducers() {
 	m.wasFull = isFull
 }
 
+// getEvictionBytes returns the size of all tables above which producers move to disk.
+func (m *Manager) getEvictionBytes() int { return int(m.ScaleLimit(int64(m.Limits.ProducerBytes / 2))) }
+
 // isEvictionNeeded reports that the tables of this node or of a peer take too much memory together, which concerns idle replicas too.
 func (m *Manager) isEvictionNeeded() bool {
 	totalBytes := m.Groups.GetIdleTotals().ProducerTableBytes
 	for _, g := range m.Groups.ListActiveGroups() {
 		totalBytes += g.GetProducerTableBytes()
 	}
-	return totalBytes > m.Limits.ProducerBytes/2 || m.IsProducerMemoryFull() ||
+	return totalBytes > m.getEvictionBytes() || m.IsProducerMemoryFull() ||
 		slices.ContainsFunc(m.Peers.ListActivePeers(), func(p *peers.Peer) bool { return p.Link.IsAlive && p.IsProducerMemoryFull })
 }
 
-// computeMaxTableBytes keeps the tables at half of their bound, so that only a failing disk lets them reach it. The
+// computeMaxTableBytes keeps the tables at no more than half of their bound, so that only a failing disk lets them reach it. The
 // largest tables share whatever the others leave.
 func (m *Manager) computeMaxTableBytes() int {
-	availableBytes, totalBytes := m.Limits.ProducerBytes/2, 0
+	availableBytes, totalBytes := m.getEvictionBytes(), 0
 	m.tableSizes = m.tableSizes[:0]
 	for _, g := range m.Groups.ListGroups() {
 		m.tableSizes = append(m.tableSizes, g.GetProducerTableBytes())

@@ -26,20 +26,20 @@ type consensusTick struct {
 	clusterVersion version.Cluster
 }
 
-// PostGroupTick runs prepare and TickGroups before the next tick.
+// PostGroupTick runs prepare, TickConsensus and TickStores before the next tick.
 func (d *Driver) PostGroupTick(prepare func()) {
 	if !d.isGroupTickPosted {
 		d.isGroupTickPosted = true
 		d.Loop.Post(func() {
 			prepare()
-			d.TickGroups(true)
+			d.TickConsensus()
+			d.TickStores(true)
 		})
 	}
 }
 
-// TickGroups advances the timers of consensus, on the shards, and then those of requests and of the flush. isUrgent keeps
-// the latter from skipping a tick.
-func (d *Driver) TickGroups(isUrgent bool) {
+// TickConsensus advances the timers of consensus, on the shards.
+func (d *Driver) TickConsensus() {
 	d.isGroupTickPosted = false
 	tick := &consensusTick{d.getMaxTailBytes(), d.Directory.GetClusterVersion()}
 	d.tailBytes = 0
@@ -50,6 +50,10 @@ func (d *Driver) TickGroups(isUrgent bool) {
 		}
 	}
 	d.RunShards()
+}
+
+// TickStores advances the timers of requests and of the flush. isUrgent keeps it from skipping a tick.
+func (d *Driver) TickStores(isUrgent bool) {
 	// The scan releases the WAL, so a fast node cannot wait for it.
 	isUrgent = isUrgent || d.WAL.GetPosition()-d.storeScanPosition > d.WAL.GetTargetBytes()/storeScanDivisor
 	d.RunScan(&d.storeScan, len(d.Groups.ListActiveGroups()), isUrgent, d.scanStores)

@@ -57,7 +57,7 @@ func (w *Writer) getFullDiskFileBytes() int64 {
 // getDeferredTargetBytes takes most of the memory for unsynced batches. All that a deferred flush costs is a base and a few
 // small writes per replica and target.
 func (w *Writer) getDeferredTargetBytes() int64 {
-	return max(w.Limits.WALTargetBytes*3/2, w.Limits.UnsyncedBytes/4*3)
+	return max(w.Limits.WALTargetBytes*3/2, w.GetUnsyncedTargetBytes()/4*3)
 }
 
 // getFadingTargetBytes lowers the target gradually after a deferral, or all replicas would write a base and sync at once.
@@ -87,7 +87,7 @@ func (w *Writer) GetBacklogScale() float64 {
 func (w *Writer) GetPressure() float64 {
 	excess := w.GetLiveBytes() - max(w.GetTargetBytes(), w.allowedBytes)
 	room := w.Limits.WALLimitBytes - w.Limits.WALTargetBytes
-	memoryPressure := float64(w.unsyncedBytes-w.Limits.UnsyncedBytes) / float64(room)
+	memoryPressure := float64(w.unsyncedBytes-w.GetUnsyncedTargetBytes()) / float64(w.ScaleLimit(room))
 	if w.IsRetaining() {
 		room -= w.Limits.WALTargetBytes / 2 // the larger target must not raise the limit
 	}
