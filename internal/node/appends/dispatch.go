@@ -150,6 +150,8 @@ func (s *Service) attemptReturned(returned []*Request) {
 		} else if outcome := s.attemptOnLoop(request, true); outcome.isWaiting() {
 			s.placeFlow(s.insertAppend(request, 0), outcome)
 			heldCounts[key]++
+		} else if outcome == appendExpired {
+			s.refuseExpired(request)
 		}
 	}
 }

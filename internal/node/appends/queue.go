@@ -129,6 +129,7 @@ func (s *Service) advanceFlow(f *flow, hasTurn bool) (outcome attemptOutcome) {
 		}
 		if outcome == appendExpired {
 			s.expireFlow(f, request)
+			hasTurn = false // f has left the queue
 		}
 	}
 	if f.turn.IsQueued() {
