@@ -58,7 +58,7 @@ Timeouts grow by up to 4 s on a node that is short of processor time, and toward
 | `slow link` | Commits have missed the latency target for about 4 s, and another majority's links are five times as fast. |
 | `overload` | The node has been slow for 3 to 5 s, still is, and meets the condition of `latency`; or it has queued appends for over a second while another had under half its traffic. |
 | `gap` | The leader lacks part of the log. |
-| `latency` | Repeated stalls, a starved processor or [packet loss](../docs/concepts.md#packet-loss) make the node miss the latency target for over 1% of the time, and half of its peers miss it a quarter as often. A peer's worst 6 s do not count once they are 6 s old, if the node has had three stalls since. |
+| `latency` | Repeated stalls, a starved processor or [packet loss](../docs/concepts.md#packet-loss) make the node miss the latency target for over 1% of the time, and half of its peers miss it a quarter as often. A peer with under a quarter of its traffic counts as missing at least 1%. A peer's worst 6 s do not count once they are 6 s old, if the node has had three stalls since. |
 | `balance` | For 10 s, a peer has had under 75% of this node's traffic, by more than a tenth of the busiest peer's, or under 60% of its leaders; or the group has a [preferred leader](../docs/concepts.md#preferred-leaders). |
 | `drain`, `replica removal`, `operator` | A command asked for it. A forced transfer does not wait. |
 

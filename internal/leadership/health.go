@@ -191,6 +191,7 @@ type Monitor struct {
 	clientLosses                   clientLossMeter
 	outcome                        outcome
 	recentMissTime                 time.Duration
+	leaderByteRate                 int64
 	fullHeadroomTime               time.Duration // when HeadroomAge reaches its bound
 }
 
@@ -272,6 +273,7 @@ func (m *Monitor) UpdateHealth(now time.Duration, c Conditions) Health {
 	if isQueueing {
 		m.queueingMemoryEnd = now + overloadMemory
 	}
+	m.leaderByteRate = c.LeaderByteRate
 	var unfitShare MissShare
 	if m.outcome.isUnfit {
 		unfitShare = m.outcome.share

@@ -11,6 +11,9 @@ const (
 	maxMissShare = 0.01
 	// A node serves clearly better than another with under 1/missRatio of its misses.
 	missRatio = 4
+	// A peer with under 1/lightPeerDivisor of a node's traffic counts as missing at least maxMissShare. On a busy host,
+	// the traffic itself causes that many misses, and they would move with the groups.
+	lightPeerDivisor = 4
 	// A node in its election backoff is not yet stable with over unstableMissRatio times the misses of half of its peers.
 	// A ratio of 1 would keep it there for as long as all hosts are noisy.
 	unstableMissRatio = 2
@@ -44,8 +47,8 @@ type outcome struct {
 
 // judgeOutcome is the rule for all intermittent faults. A node is unfit if over maxMissShare of the appends that it led
 // would miss the target, and at least half of its peers would serve clearly better. If linksCarryOverload, the
-// node's own load explains its round trips and retransmissions, and would move with its groups.
-func judgeOutcome(now time.Duration, loop *MissMeter, clientShare float64, peers []PeerOutcome, linksCarryOverload bool) outcome {
+// node's own load explains its round trips and retransmissions, and would move with its groups. byteRate is its traffic as a leader.
+func judgeOutcome(now time.Duration, loop *MissMeter, clientShare float64, byteRate int64, peers []PeerOutcome, linksCarryOverload bool) outcome {
 	loopShare := loop.GetShare(now)
 	linkShare, hasRecentLinkMiss := getOwnLinkShare(now, peers)
 	// The peers must learn of every miss, whatever its cause, or they would take an overloaded node for a better one.
@@ -70,7 +73,11 @@ func judgeOutcome(now time.Duration, loop *MissMeter, clientShare float64, peers
 		if peer.Health.IsFailed || peer.Health.WasOverloaded {
 			continue
 		}
-		if result.share.isExceeding(missRatio, peer.MissShare, peer.OngoingMissShare) {
+		minPeerShare := 0.0
+		if clientShare == 0 && lightPeerDivisor*peer.Health.BytesPerSecond < byteRate {
+			minPeerShare = maxMissShare
+		}
+		if result.share.isExceeding(missRatio, max(peer.MissShare, minPeerShare), max(peer.OngoingMissShare, minPeerShare)) {
 			betterCount++
 		}
 		if result.share.isExceeding(unstableMissRatio, peer.MissShare, peer.OngoingMissShare) {
@@ -114,7 +121,7 @@ func (m *Monitor) JudgeOutcome(now time.Duration, peers []PeerOutcome) (share Mi
 	if now < m.overloadMissEnd {
 		misses = &m.overloadMisses
 	}
-	m.outcome = judgeOutcome(now, misses, m.clientLosses.attributeLoss(now, peers), peers, now < max(m.overloadMemoryEnd, m.queueingMemoryEnd))
+	m.outcome = judgeOutcome(now, misses, m.clientLosses.attributeLoss(now, peers), m.leaderByteRate, peers, now < max(m.overloadMemoryEnd, m.queueingMemoryEnd))
 	if m.outcome.hasRecentMiss {
 		m.recentMissTime = now
 	}

@@ -57,7 +57,7 @@ func TestLinkMissesAreAttributedToTheNodeThatTheyHaveInCommon(t *testing.T) {
 		for _, link := range test.links {
 			peers = append(peers, PeerOutcome{Link: link, Health: Health{MissShare: test.reportedShare, OngoingMissShare: test.reportedShare}, HasReport: true})
 		}
-		require.Equal(t, test.expectUnfit, judgeOutcome(now, &MissMeter{}, 0, peers, test.linksCarryOverload).isUnfit, name)
+		require.Equal(t, test.expectUnfit, judgeOutcome(now, &MissMeter{}, 0, 0, peers, test.linksCarryOverload).isUnfit, name)
 	}
 }
 
@@ -67,7 +67,7 @@ func TestPeerWithoutReportsIsJudgedByItsLink(t *testing.T) {
 	// Each link shows this node's own stalls. The second also shows those of its peer.
 	ownStalls := newLinkMeter(time.Millisecond, 140*time.Millisecond)
 	peers := []PeerOutcome{{Link: ownStalls}, {Link: newLinkMeter(time.Millisecond, 340*time.Millisecond)}}
-	require.True(t, judgeOutcome(now, &ownStalls.MissMeter, 0, peers, false).isUnfit)
+	require.True(t, judgeOutcome(now, &ownStalls.MissMeter, 0, 0, peers, false).isUnfit)
 	require.Zero(t, peers[0].MissShare)
 	require.InDelta(t, 0.2, peers[1].MissShare, 0.001)
 }
