@@ -34,6 +34,14 @@ func recoverWithDamage(t *testing.T, c *testcluster.Cluster, duringOutage func()
 	holder := c.WaitForLeader("events:0")
 	c.Kill(holder)
 	duringOutage()
+	damageWAL(t, c, holder, findPositions)
+	c.Restart(holder)
+	waitForRecoveryPlan(c, "events:0")
+	c.MustRun("", "group", "recover", "events:0", "--force", "--accept-loss", "--forget-producers")
+}
+
+// damageWAL requires that holder is stopped.
+func damageWAL(t *testing.T, c *testcluster.Cluster, holder ids.Node, findPositions func(content []byte) []int) {
 	paths, err := filepath.Glob(filepath.Join(c.GetNode(holder).GetDataDirectory(), "data-*", "wal", "000000.wal"))
 	require.NoError(t, err)
 	content, err := os.ReadFile(paths[0])
@@ -43,9 +51,6 @@ func recoverWithDamage(t *testing.T, c *testcluster.Cluster, duringOutage func()
 		copy(content[position:], "damaged")
 	}
 	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
-	c.Restart(holder)
-	waitForRecoveryPlan(c, "events:0")
-	c.MustRun("", "group", "recover", "events:0", "--force", "--accept-loss", "--forget-producers")
 }
 
 // waitForCommittedText waits until the topic events has the expected values. Every earlier output must be a prefix of them.

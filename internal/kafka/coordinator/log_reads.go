@@ -8,6 +8,7 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/node"
+	"pacelog/internal/retry"
 )
 
 const loadReadBytes = 1 << 20
@@ -22,7 +23,7 @@ func (p *offsetsPartition) readLog() error {
 		return err
 	}
 	p.groups, p.usedBytes, p.metadataBytes = map[string]*group{}, 0, 0
-	p.transactions = openTransactions{byProducer: map[int64]map[pendingKey]committedOffset{}}
+	p.transactions = openTransactions{byProducer: map[int64]*pendingOffsets{}}
 	offset := position.LogStart
 	// Below the stable end, compaction may have purged the markers, so the node must leave out the aborted batches. A
 	// read that passes the first stable end ends at a later one.
@@ -32,8 +33,19 @@ func (p *offsetsPartition) readLog() error {
 	for offset < position.LogEnd && err == nil {
 		offset, err = p.replayBatches(offset, false)
 	}
-	p.knownLogEnd = offset
+	if p.knownLogEnd = offset; errors.Is(err, errMissingMarker) {
+		p.awaitStableEnd(position.LogEnd)
+	}
 	return err
+}
+
+// awaitStableEnd lets the next load read the records below offset as committed ones. The timeouts of their transactions bound it.
+func (p *offsetsPartition) awaitStableEnd(offset int64) {
+	for {
+		if position, err := p.confirmTerm(p.ctx); err != nil || position.StableEnd >= offset || !retry.Sleep(p.ctx, tickInterval) {
+			return
+		}
+	}
 }
 
 // replayBatches applies one read from offset on, and returns the offset at which to continue.
@@ -82,7 +94,9 @@ func (p *offsetsPartition) readRecords(ctx context.Context, offset int64, maxByt
 func visitChunks(chunks [][]byte, visit func(batch.Batch) error) error {
 	for _, chunk := range chunks {
 		for b := range batch.Split(chunk) {
-			if err := visit(b); err != nil {
+			if err := visit(b); errors.Is(err, errMissingMarker) {
+				return err
+			} else if err != nil {
 				return fmt.Errorf("%w before offset %d: %w", errBadRecord, b.GetNextOffset(), err)
 			}
 		}

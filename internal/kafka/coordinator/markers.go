@@ -18,13 +18,23 @@ const markerWait = time.Second
 // openTransactions holds the offsets whose transaction has no marker yet. Transactional records reach memory only by
 // reading the log, during the load and then in readMarkers, so a record always precedes its marker.
 type openTransactions struct {
-	byProducer   map[int64]map[pendingKey]committedOffset
+	byProducer   map[int64]*pendingOffsets
 	unreadWrites []*transactionalWrite
 	// Memory reflects every transactional record and marker below readOffset.
 	readOffset int64
 	// progress is closed and replaced after each read. It is nil while no marker reader runs.
 	progress chan struct{}
 }
+
+// pendingOffsets is what a producer has written since its last marker.
+type pendingOffsets struct {
+	firstRecordOffset int64
+	byKey             map[pendingKey]committedOffset
+}
+
+// errMissingMarker reports records whose transaction has ended without a marker in the log: compaction has purged it, or a
+// recovery has lost it. Only a committed read tells their outcome.
+var errMissingMarker = errors.New("a transaction has ended without a marker")
 
 type pendingKey struct {
 	group *group
@@ -34,8 +44,15 @@ type pendingKey struct {
 // replayTransactionalBatch holds back the offsets of a transactional batch, or ends them at a marker.
 func (p *offsetsPartition) replayTransactionalBatch(b batch.Batch, firstOffset int64) error {
 	producerID := b.GetProducerID()
+	pending := p.transactions.byProducer[producerID]
 	if b.IsControl() {
-		for key, offset := range p.transactions.byProducer[producerID] {
+		if pending == nil {
+			return nil
+		}
+		if start := b.GetBaseOffset() - b.DecodeMarker().OffsetCount; pending.firstRecordOffset < start {
+			return fmt.Errorf("%w: producer %d has a record at offset %d, and its next marker covers those from %d", errMissingMarker, producerID, pending.firstRecordOffset, start)
+		}
+		for key, offset := range pending.byKey {
 			key.group.addUnstableOffset(key.topicPartition, offset, -1)
 			if b.IsCommitMarker() {
 				key.group.setOffsetIfNewer(key.topicPartition, offset, offset.recordOffset)
@@ -49,15 +66,14 @@ func (p *offsetsPartition) replayTransactionalBatch(b batch.Batch, firstOffset i
 		if err != nil {
 			return err
 		}
-		pending := p.transactions.byProducer[producerID]
 		if pending == nil {
-			pending = map[pendingKey]committedOffset{}
+			pending = &pendingOffsets{record.Offset, map[pendingKey]committedOffset{}}
 			p.transactions.byProducer[producerID] = pending
 		}
-		if replaced, exists := pending[pendingKey{g, key}]; exists {
+		if replaced, exists := pending.byKey[pendingKey{g, key}]; exists {
 			g.addUnstableOffset(key, replaced, -1)
 		}
-		pending[pendingKey{g, key}] = offset.evictLargeMetadata()
+		pending.byKey[pendingKey{g, key}] = offset.evictLargeMetadata()
 		g.addUnstableOffset(key, offset, 1)
 		return nil
 	})
@@ -111,15 +127,11 @@ func (p *offsetsPartition) readMarkers(offset int64) {
 	}
 }
 
-// checkForPurgedMarkers fails if a transaction has ended without a marker in the log: compaction purges markers after
-// delete.retention.ms. The reader must be at the log end.
+// checkForPurgedMarkers returns errMissingMarker or nil. The reader must be at the log end.
 func (p *offsetsPartition) checkForPurgedMarkers(stableEnd int64) error {
 	for producerID, pending := range p.transactions.byProducer {
-		for _, offset := range pending {
-			if offset.recordOffset < stableEnd {
-				return fmt.Errorf("the record of producer %d at offset %d is below the stable end %d, but has no marker", producerID, offset.recordOffset, stableEnd)
-			}
-			break // the records of one transaction are all on one side of stableEnd
+		if pending.firstRecordOffset < stableEnd {
+			return fmt.Errorf("%w: producer %d has a record at offset %d, below the stable end %d", errMissingMarker, producerID, pending.firstRecordOffset, stableEnd)
 		}
 	}
 	return nil
