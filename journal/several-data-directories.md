@@ -32,6 +32,8 @@ The costs:
 | Its ranges become gaps, and the node keeps voting with its WAL | Not built. It is right for a lost disk. An older one could bring back a key whose tombstone the others have purged, and no peer can contradict a current WAL. That is reasoning only: two scripts with the check disabled did not make the key return. |
 | **A new incarnation, for both** | Chosen. It is the path of a damaged WAL, and reuse takes the surviving files by renaming them. Groups with one replica need `group recover`, even if they lost nothing. |
 
+A recovery from such a quarantine did not return the key either, because the manifest on the primary lists the older segments as replaced. Their offsets count as lost (`TestRecoveryWithAnOlderSecondaryReturnsNoDeletedKey`).
+
 An abandoned secondary has since [taken the first option](bugs/bug-abandoned-disk-stops-intact-replicas.md).
 
 A missing directory is refused rather than rebuilt, because the usual cause is a mount. The flag that abandons it takes the directory's ID. A boolean that stayed in a unit file would hide the next failed mount.

@@ -21,7 +21,14 @@
 and takes at most an eighth of the WAL's time. One append in that time waits for one step. A restart reads the ring once. A recovery no longer finds a second copy of those records in the released part of the WAL.
 
 **Left.** A node with thousands of replicas, or a slow disk, can miss a lag of seconds. Retained files had [a bug of their own](bug-erased-values-stay-in-retained-wal-files.md).
-Quarantined, displaced and fenced data is kept whole, because it may be the only copy of acknowledged records.
+Quarantined, displaced and fenced data is kept whole, because it may be the only copy of acknowledged records. A quarantine meets the deadline unless a partition lacks a majority, which keeps its WAL.
+`TestDataThatIsSetAsideMeetsTheErasureDeadline` has the three other cases as expected failures. These designs were examined, and none was built:
+
+| Option | Why not |
+|---|---|
+| Clear the other groups' records in a quarantined WAL | A write mixes groups under one checksum, and often one compression. A damaged write cannot be parsed, and clearing it destroys what a recovery proves offsets by |
+| Delete that WAL if the offline partition has no store beside it | The store's directory is not durable before its first sync, so the WAL may be all that the node has of it |
+| Compact displaced and fenced data against the live log | The two histories have no common order. A set-aside value may be newer than the live one, and a recovery promises to destroy no intact record |
 
 **Tests.** `TestWALMeetsTheErasureDeadline`, `TestErasureClearsEveryReleasedPayloadAndNoOther`, `TestErasedLogSurvivesDamageToTheFirstPageOfItsNewestFile`.
 On three processes with 202 partitions, no file had the value at its deadline in nine of nine trials (idle, with small appends, with 20 KB appends, each once with a SIGKILL); before, all three WALs had it in three of three.

@@ -13,6 +13,8 @@ More copies were rejected: they cost WAL bandwidth on every append, and any fixe
 
 **Cost.** None outside a recovery. No format changes, so it also reads the WALs of earlier releases.
 
-**Still open.** The batches are lost if the entries of which the dictionary was made are damaged too: `TestEntriesSurviveTheLossOfADictionaryWithAllItsSamples`. Their bytes are then nowhere on that node.
+**Still open.** The batches are lost if the entries of which the dictionary was made are damaged too: `TestEntriesSurviveTheLossOfADictionaryWithAllItsSamples`. Their bytes are then nowhere in that WAL.
+Two logs whose shared text differs have the same intact pages apart from checksums, so no decoder can return it. Only a WAL without dictionaries, or with one in every write, would avoid that.
+The samples may also be in the node's segments, if they were flushed before the damage. A search there was not built.
 
 **Test.** `TestLostDictionaryIsRebuiltFromItsSamples`.
