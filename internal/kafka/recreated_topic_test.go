@@ -260,3 +260,28 @@ func TestKafkaPythonHoldsADeletedTopicUntilItsNextHeartbeat(t *testing.T) {
 		requireCode(t, expected, c.sendHeartbeat())
 	}
 }
+
+func TestKafkaPythonHoldsADeletedTopicAcrossCoordinators(t *testing.T) {
+	for hasAppliedAssignment, expected := range map[bool]error{true: nil, false: kerr.UnknownMemberID} {
+		h := startHarness(t)
+		c := h.newConsumer()
+		c.client = h.connectLibrary("kafka-python")
+		c.joinWithTestTopic()
+		h.execute(testTopicDeletion)
+		requireCode(t, nil, c.join().ErrorCode)
+		c.assignTopics()
+		if hasAppliedAssignment {
+			requireCode(t, nil, c.sendHeartbeat())
+		}
+		h.createTopic("other", 1, nil)
+		commit := c.newCommit(1) // Its answer follows the earlier writes.
+		commit.Topics[0].Topic = "other"
+		c.send(commit)
+		requireCode(t, nil, c.finishCommit())
+		h.node.electLeader(1)
+		h.createTopic(testTopic, 1, nil)
+		requireCode(t, nil, c.join().ErrorCode)
+		c.assignTopics(testTopic)
+		requireCode(t, expected, c.sendHeartbeat())
+	}
+}

@@ -30,7 +30,7 @@ A topic's own groups cannot confirm its partition count: a new partition takes a
 Without a metadata leader it gets `NOT_LEADER_OR_FOLLOWER` at once. ElectLeaders and ListPartitionReassignments need a metadata leader, as does an OffsetFetch that includes a stored offset of a deleted topic which is not purged yet.
 
 **Left.** Without a metadata leader, two answers still come from the local catalog, so that clients of existing topics can start: the list of all topics, and an existing topic's settings.
-`TestUnconfirmedListOfTopicsLacksNoCreatedTopic` is the expected failure. `get` was a third, and [now refuses](bug-get-skips-partitions-that-cannot-answer.md).
+`TestUnconfirmedListOfTopicsLacksNoCreatedTopic` and `TestUnconfirmedSettingsOfATopicAreCurrent` are the expected failures. `get` was a third, and [now refuses](bug-get-skips-partitions-that-cannot-answer.md).
 
 **Tests.** `TestOldCatalogGivesTheCurrentAnswerOrARetriableError` sends 31 requests after each of 11 changes, to a node whose catalog is held back, with and without failing confirmations. Each answer must equal that of a current node, or be retriable.
 `TestEveryRequestIsTestedWithAnOldCatalog` makes a new kind of request join it, and `TestOldCatalogRefusesNoRequestForGood` does the same for the seven HTTP routes of a topic.

@@ -9,7 +9,8 @@
 **Fix.** A commit of that library gets `ILLEGAL_GENERATION` instead, after which it keeps its member ID. It is then still marked when its next heartbeat removes it, and that does discard its positions. The fourth refused commit removes it too, so one that commits more often than it sends heartbeats does not rejoin for ever.
 
 **A second path,** found by a model testing that fix. A member that notices the deletion rejoins, but never applies its empty assignment if that arrives after its poll has ended. The coordinator then took the topic for released.
-It now counts such a member's deleted topics as held until its next heartbeat, which that client sends only after it has applied an assignment. That list is in memory, so a new coordinator lacks it.
+It now counts such a member's deleted topics as held until its next heartbeat, which that client sends only after it has applied an assignment. That list was only in memory, so a new coordinator lacked it.
+It is now a tagged field of the stored member, which earlier releases ignore. The heartbeat that clears it costs one more write of the consumer group's state.
 
 **Rejected.** The same code for all clients: those that drop their member ID would leave a member behind, and the rebalance would wait for its session. Marking the next new member with that client ID and host: a guess, and wrong behind a proxy.
 
@@ -17,4 +18,5 @@ It now counts such a member's deleted topics as held until its next heartbeat, w
 
 **Left.** Four rebalances in a row, each before any heartbeat, still defeat this. A consumer outside a consumer group that sends no leader epoch cannot be told from one that seeks to that offset.
 
-**Test.** `TestKafkaPythonIsRemovedByAHeartbeatAfterItsRefusedCommit`, `TestKafkaPythonHoldsADeletedTopicUntilItsNextHeartbeat`.
+**Test.** `TestKafkaPythonIsRemovedByAHeartbeatAfterItsRefusedCommit`, `TestKafkaPythonHoldsADeletedTopicUntilItsNextHeartbeat`, `TestKafkaPythonHoldsADeletedTopicAcrossCoordinators`.
+The expected failures are `TestKafkaPythonThatSendsNoHeartbeatCommitsNoPositionOfADeletedTopic` and `TestConsumerWithoutAnEpochKeepsNoPositionInARecreatedTopic`.

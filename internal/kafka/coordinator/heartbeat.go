@@ -55,7 +55,7 @@ func (p *offsetsPartition) renewMemberSession(ctx context.Context, request *kmsg
 	case code == 0 && g.state == statePreparing:
 		return kerr.RebalanceInProgress.Code
 	case code == 0 && g.state == stateStable:
-		m.unreleasedTopics = nil
+		g.releaseDeletedTopics(m)
 	}
 	return code
 }

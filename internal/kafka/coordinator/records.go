@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -23,6 +24,8 @@ const (
 	// logGroupTag is a tagged field, unknown to Kafka, with the log group that an offset refers to, or the lowest
 	// checkedGroupEnd of a consumer group's members.
 	logGroupTag = 10_000
+	// unreleasedTopicsTag is a tagged field of a member with its unreleasedTopics, separated by commas.
+	unreleasedTopicsTag = 10_003
 )
 
 var errBadRecord = errors.New("unreadable record in the offsets topic")
@@ -75,6 +78,9 @@ func (g *group) storeState(finish func(code int16)) {
 			RebalanceTimeoutMillis: int32(m.rebalanceTimeout.Milliseconds()), SessionTimeoutMillis: int32(m.sessionTimeout.Milliseconds()),
 			Subscription: m.getMetadata(g.protocol), Assignment: m.assignment,
 		})
+		if len(m.unreleasedTopics) > 0 {
+			value.Members[len(value.Members)-1].UnknownTags.Set(unreleasedTopicsTag, []byte(strings.Join(m.unreleasedTopics, ",")))
+		}
 	}
 	setLogGroupTag(&value.UnknownTags, checkedGroupEnd)
 	g.writeState(&value, finish)
@@ -180,6 +186,11 @@ func (p *offsetsPartition) replayGroup(record *batch.Record) error {
 			protocols:        []kmsg.JoinGroupRequestProtocol{{Name: g.protocol, Metadata: stored.Subscription}},
 			assignment:       stored.Assignment, hasUnknownProtocols: true, checkedGroupEnd: getLogGroupTag(&value.UnknownTags),
 		}
+		stored.UnknownTags.Each(func(tag uint32, data []byte) {
+			if tag == unreleasedTopicsTag {
+				m.unreleasedTopics = strings.Split(string(data), ",")
+			}
+		})
 		if m.checkedGroupEnd == 0 { // Release 0.4.0 stored only the time of the assignment.
 			m.checkedGroupEnd = cmp.Or(g.findFirstSuccessor(m, 0, value.CurrentStateTimestamp), p.node.GetCatalog().NextGroup)
 		}

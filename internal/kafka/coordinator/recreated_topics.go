@@ -111,6 +111,16 @@ func (g *group) noteUnreleasedTopics(m *member) {
 	m.unreleasedTopics = slices.Sorted(maps.Keys(names))
 }
 
+// releaseDeletedTopics follows a heartbeat in a stable consumer group. Without its write, the next coordinator would remove m needlessly.
+func (g *group) releaseDeletedTopics(m *member) {
+	if len(m.unreleasedTopics) == 0 {
+		return
+	}
+	if m.unreleasedTopics = nil; g.queuedIDWrites[m] == nil {
+		g.storeMemberID(m, func(int16) {})
+	}
+}
+
 // findFirstSuccessor returns the lowest publication group, from minGroup on, among m's topics whose name was released after
 // sinceMillis. It returns 0 if there is none.
 func (g *group) findFirstSuccessor(m *member, minGroup ids.Group, sinceMillis int64) (first ids.Group) {

@@ -13,7 +13,7 @@ func (g *group) setStoredState(value *kmsg.GroupMetadataValue) {
 	}
 }
 
-// storeMemberID stores the new ID of a member of a stable consumer group. A write holds the whole state in memory, so
+// storeMemberID stores the new ID, or another change, of a member of a stable consumer group. A write holds the whole state in memory, so
 // the members that restart during one share the next. finish does not run if a rebalance or another call for m precedes that.
 func (g *group) storeMemberID(m *member, finish func(code int16)) {
 	if g.queuedIDWrites == nil {

@@ -16,6 +16,9 @@ import (
 func (g *group) shouldEvictSubscriptions() bool {
 	byteCount := 0
 	for _, m := range g.members {
+		if len(m.unreleasedTopics) > 0 {
+			return false // Its next heartbeat stores the state.
+		}
 		byteCount += len(m.getMetadata(g.protocol)) + len(m.assignment) - len(g.trimAssignment(m))
 	}
 	// The fallback offsets of a restore are made and expired by subscription. They precede any later members in the log.
