@@ -64,3 +64,23 @@ func TestTransactionCommitsAfterTheDeletionOfOneOfItsTopics(t *testing.T) {
 	require.NoError(t, client.EndTransaction(t.Context(), kgo.TryCommit))
 	waitForOutput(c, "first\n", "consume", "kept")
 }
+
+func TestTransactionAcrossAnUndoneRecreationOfItsTopicDoesNotCommit(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, singleNode)
+	for name, deletionFlags := range map[string][]string{"hidden": nil, "purged": {"--purge"}} {
+		c.CreateTopic(api.CreateTopicRequest{Name: name})
+		original, err := c.GetClient().DescribeTopic(t.Context(), name)
+		require.NoError(t, err)
+		client := c.NewKafkaClient(kgo.TransactionalID(name), kgo.DefaultProduceTopic(name), kgo.TransactionTimeout(testcluster.Timeout), omitTopicIDs())
+		writeTransaction(t, client, "k=first")
+		c.MustRun("", "topic", "delete", name, "--force")
+		c.CreateTopic(api.CreateTopicRequest{Name: name})
+		require.NoError(t, client.ProduceSync(t.Context(), kgo.StringRecord("second")).FirstErr())
+		c.MustRun("", append([]string{"topic", "delete", name, "--force"}, deletionFlags...)...)
+		c.MustRun("", "topic", "undelete", name, "--topic-id", original.ID)
+		require.Error(t, client.EndTransaction(t.Context(), kgo.TryCommit), name)
+		c.MustRun("plain\n", "produce", name)
+		waitForOutput(c, "plain\n", "consume", name)
+	}
+}

@@ -362,6 +362,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [librdkafka's admin client fails after a coordinator moves (partly open)](bug-librdkafka-admin-coordinator-move.md)
 - [A running librdkafka consumer reads nothing from a recreated topic (open)](bug-librdkafka-consumer-stalls-in-recreated-topic.md)
 - [librdkafka stops after OffsetFetch reaches a former coordinator](bug-librdkafka-offset-fetch.md)
+- [librdkafka's `send_offsets_to_transaction` hangs after a rolling restart (open)](bug-librdkafka-send-offsets-hangs.md)
 - [A full consumer group reused its check for crashed members (partly open)](bug-liveness-check-reused-after-crash.md)
 - [Loaded offsets exceeded the memory limit](bug-loaded-offsets-exceed-memory.md)
 - [A coordinator that starts alone with a wrong clock deletes consumer offsets](bug-lone-coordinator-expires-offsets.md)

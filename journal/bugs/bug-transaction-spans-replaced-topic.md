@@ -16,4 +16,7 @@ A created topic has nothing of the deleted one, so a reader sees no more of a pa
 
 **Cost.** The commit of a transaction with several partitions waits while the coordinator's catalog lacks one of them, which is for some tens of milliseconds after their creation.
 
-**Tests.** `TestTransactionAcrossARestoreOfItsTopicDoesNotCommit`, `TestTransactionAcrossARecreationOfItsTopicCommits`, `TestTransactionCommitsAfterTheDeletionOfOneOfItsTopics`.
+Another model then undid such a recreation before the commit, which left the original with only the earlier records. That aborts too.
+After the commit, it is the deletion of a topic with committed records.
+
+**Tests.** `TestTransactionAcrossAnUndoneRecreationOfItsTopicDoesNotCommit`, `TestTransactionAcrossARestoreOfItsTopicDoesNotCommit`, `TestTransactionAcrossARecreationOfItsTopicCommits`, `TestTransactionCommitsAfterTheDeletionOfOneOfItsTopics`.

@@ -9,7 +9,8 @@ import (
 
 // A producer identifies a partition by its topic's name. If that topic is deleted and then restored during a transaction,
 // the successor continues its log, but has only the transaction's later records, so the transaction must not commit. A created
-// successor has none of the earlier log, so the transaction commits as after the deletion of any of its topics.
+// successor has none of the earlier log, so the transaction commits as after the deletion of any of its topics,
+// unless an undeletion has meanwhile replaced that successor by the original, which has only the earlier records.
 
 // abortIfTopicWasReplaced precedes the commit of e's ongoing transaction. It returns ErrMarkersPending, which blocks
 // the request, while the catalog lacks one of several groups.
@@ -22,13 +23,13 @@ func (p *partition) abortIfTopicWasReplaced(e *entry) error {
 	if e.hasPendingMarkers() || !hasReplacedTopic(catalog, &e.ongoing) {
 		return nil
 	}
-	p.service.Logger.Warn("aborting a transaction that has written to a deleted topic and to its restored successor", "transactional_id", e.id)
+	p.service.Logger.Warn("aborting a transaction that has written to a deleted topic and to a restored or undeleted one of that name", "transactional_id", e.id)
 	e.abortForTimeout(p)
 	p.saveChange(e)
 	return nil
 }
 
-// hasReplacedTopic reports whether t has a group of a deleted topic, and one of a restored topic that may have taken its name.
+// hasReplacedTopic reports whether t has a group of a deleted topic, and one of a restored or undeleted topic that may have taken its name.
 func hasReplacedTopic(catalog *controller.Catalog, t *transaction) bool {
 	hasPurgedGroup, hasHiddenGroup := false, false
 	for _, id := range t.groups {
@@ -41,13 +42,19 @@ func hasReplacedTopic(catalog *controller.Catalog, t *transaction) bool {
 	// A successor has higher group IDs, so it follows the topic that it has replaced.
 	for _, id := range slices.Sorted(slices.Values(t.groups)) {
 		if catalog.Groups[id] == nil {
+			for name, topic := range topicByName {
+				if topic.PublicationGroup > id && catalog.GetNameReleaseTime(name) >= t.startTime {
+					return true
+				}
+			}
 			continue
 		}
 		topic := catalog.Topics[catalog.Groups[id].Topic]
 		name := topic.GetPublicName()
 		// The catalog has forgotten the name of a purged topic, but not when a name became free.
 		other := topicByName[name]
-		if topic.Restore != nil && (other != nil && other != topic || hasPurgedGroup && catalog.GetNameReleaseTime(name) >= t.startTime) {
+		isSuccessor := other != nil && other != topic
+		if isSuccessor && !other.IsHidden() || topic.Restore != nil && (isSuccessor || hasPurgedGroup && catalog.GetNameReleaseTime(name) >= t.startTime) {
 			return true
 		}
 		topicByName[name] = topic
