@@ -171,7 +171,9 @@ func (f dataFile) appendBlocks(current *layout, blocks []Block, options Options)
 	if start == 0 {
 		data = data[:dataPosition]
 		clear(data)
-		(&header{layout: current}).encode(data[:vfs.Alignment])
+		for slot := range slices.Chunk(data, vfs.Alignment) { // only two empty slots prove that a file was never synced
+			(&header{layout: current}).encode(slot)
+		}
 	}
 	for index := range count {
 		data = blocks[index].appendEncoded(data)

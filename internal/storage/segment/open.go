@@ -162,7 +162,8 @@ func (l *storeLoader) loadSegment(id int64) error {
 	})
 	file := l.files[id]
 	isSkipped := l.options.SkipsUnreadableFiles && vfs.IsMediaError(err) && l.hasBadSector(id)
-	isUnsynced := err == nil && loaded.isEmpty() && file == nil && id >= l.marker.syncedEndID
+	// An unread slot beside an empty one may hold the first sync, whose confirmation a power loss has removed.
+	isUnsynced := err == nil && loaded.isEmpty() && loaded.isCompared && file == nil && id >= l.marker.syncedEndID
 	if !isUnsynced && (err != nil || !loaded.isCompared || len(invalid) > 0) {
 		l.doubtfulIDs = append(l.doubtfulIDs, id)
 	}

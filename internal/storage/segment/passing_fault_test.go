@@ -136,6 +136,28 @@ func TestOneWrongReadOpensNoGap(t *testing.T) {
 	}
 }
 
+// The power loss removes the confirmation of the file's first sync, so one slot has the announcement and the other is empty.
+func TestPassingFaultOfOneSlotDestroysNoSegment(t *testing.T) {
+	for name, falsifySlot := range map[string]func([]byte){"zeros": func(slot []byte) { clear(slot) }, "inverted bit": func(slot []byte) { slot[100] ^= 1 }} {
+		for seed := range uint64(20) {
+			fs, log := memfs.New(seed), generateLog(1, 3)
+			writeAndSync(t, openStore(t, fs), log.Batches)
+			fs.PowerCycle()
+			fs.SetReadHook(func(path string, offset int64, data []byte) {
+				if strings.HasSuffix(path, ".seg") && offset == 0 && len(data) >= 2*vfs.Alignment {
+					falsifySlot(data[vfs.Alignment : 2*vfs.Alignment])
+				}
+			})
+			store := openStore(t, fs)
+			runMaintenance(store)
+			endFaults(fs)
+			reloadFiles(t, store)
+			require.NotEmpty(t, store.GetCoverage().Durable, "%s, seed %d", name, seed)
+			requireContent(t, store, log)
+		}
+	}
+}
+
 func TestLastingDamageStaysAGapAndItsFileUntilTheRepair(t *testing.T) {
 	fs, log := memfs.New(1), generateLog(1, 3)
 	writeAndSync(t, openStore(t, fs), log.Batches)
