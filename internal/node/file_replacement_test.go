@@ -2,6 +2,8 @@ package node
 
 import (
 	"fmt"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -9,12 +11,18 @@ import (
 
 	"pacelog/internal/batch"
 	"pacelog/internal/ids"
+	"pacelog/internal/storage/vfs/memfs"
 )
 
 // newScenarioWithFullFollowerOfSeveralFiles leaves the third member full. Records in its gap replace replacedCount of its 400 values.
 func newScenarioWithFullFollowerOfSeveralFiles(t *testing.T, replacedCount int) *scenario {
 	s := newScenarioWithMemory(t, 8<<20)
 	s.appendReplacedValues(400, 400)
+	s.replaceValuesInGapOfFullFollower(replacedCount)
+	return s
+}
+
+func (s *scenario) replaceValuesInGapOfFullFollower(replacedCount int) {
 	s.runFor(time.Minute)
 	s.fillToReserve(s.third)
 	s.appendIncompressible(s.leader, 20)
@@ -22,7 +30,6 @@ func newScenarioWithFullFollowerOfSeveralFiles(t *testing.T, replacedCount int) 
 		s.appendKeys(fmt.Sprint(index))
 	}
 	s.awaitCall(func(done func(error)) { s.leader.node.CompactGroup(testGroup, 0, done) })
-	return s
 }
 
 func (s *scenario) waitForReplacement() {
@@ -41,6 +48,25 @@ func TestFullFollowerReplacesItsFilesAcrossAPowerLoss(t *testing.T) {
 		require.False(t, s.third.node.disk.IsFull(), "after %v", delay)
 		require.Equal(t, readValues(t, s.leader.node, Linearizable, s.awaitCall), readValues(t, s.third.node, Local, s.awaitCall))
 	}
+}
+
+func TestFullFollowerReplacesItsFilesIfItsOwnPassDoesNotFit(t *testing.T) {
+	t.Parallel()
+	s := newScenarioWithMemory(t, 8<<20)
+	s.appendReplacedValues(400, 390)
+	refusedCount := 0
+	s.third.fs.SetFaultHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.Write && strings.Contains(path, "/000") && strings.HasSuffix(path, ".tmp") && s.third.node.disk.IsFull() {
+			refusedCount++
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	s.replaceValuesInGapOfFullFollower(390)
+	s.runFor(3 * time.Minute)
+	require.Positive(t, refusedCount)
+	require.False(t, s.third.node.disk.IsFull())
+	require.Equal(t, readValues(t, s.leader.node, Linearizable, s.awaitCall), readValues(t, s.third.node, Local, s.awaitCall))
 }
 
 func TestFullFollowerKeepsAFileThatNoPeerReplaces(t *testing.T) {

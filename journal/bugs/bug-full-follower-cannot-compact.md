@@ -24,6 +24,9 @@ was replaced whole, and it was undone. Discarding the follower's copy was not bu
 
 The second version ended its round as soon as the disk was no longer full. Backfill then filled it again, so real processes replaced one file every 15 s.
 
+The third counted a due pass as progress. A model that had not written the code, testing full disks, showed a follower whose own pass failed for lack of space every 5 s, so that no round ever started.
+Such a failure now delays the next pass until a round has had its turn (`TestFullFollowerReplacesItsFilesIfItsOwnPassDoesNotFit`).
+
 ## Cost
 
 The live part of the replaced files crosses the network again. A follower still stays full if even the compacted version of each file exceeds about a fifth of its reserve:

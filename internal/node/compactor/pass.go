@@ -182,6 +182,9 @@ func (c *Runner) freeSlot(g *group.Group, err error) {
 		c.Logger.Warn("compaction failed; retrying", "group", g.ID, "error", err)
 		state.compactionTime += 5 * time.Second
 	}
+	if vfs.IsOutOfSpace(err) {
+		c.yieldToReplacement(g)
+	}
 }
 
 func (c *Runner) startCompaction(g *group.Group) {

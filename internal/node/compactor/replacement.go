@@ -76,7 +76,7 @@ func (c *Runner) advanceReplacement(g *group.Group) {
 	}
 	gapStart := g.GetGaps()[0].Start
 	if target := c.getCompactionTarget(g); !round.isActive && (round.startTime == 0 || gapStart != round.gapStart ||
-		!g.HasGapBelow(target.CompactionPoint) && compaction.IsNeeded(g.GetCoverage(), target)) {
+		!g.HasGapBelow(target.CompactionPoint) && compaction.IsNeeded(g.GetCoverage(), target) && c.Now() >= getState(g).compactionTime) {
 		round.gapStart, round.startTime = gapStart, c.Now()+replacementStartDelay
 	}
 	if c.Now() < round.startTime {
@@ -88,6 +88,14 @@ func (c *Runner) advanceReplacement(g *group.Group) {
 		c.startReplacement(g, part)
 	} else {
 		*round = replacementRound{gapStart: gapStart, startTime: c.Now() + replacementRoundDelay}
+	}
+}
+
+// yieldToReplacement follows a pass whose output did not fit. The next one would fill the disk again, so a round precedes it.
+func (c *Runner) yieldToReplacement(g *group.Group) {
+	if state := getState(g); c.needsReplacement(g) {
+		state.round.startTime = c.Now() + replacementStartDelay
+		state.compactionTime += replacementStartDelay
 	}
 }
 
