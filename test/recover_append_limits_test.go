@@ -3,7 +3,10 @@ package test
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"hash/crc32"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +19,7 @@ import (
 
 	"pacelog/internal/api"
 	"pacelog/internal/batch"
+	"pacelog/internal/expectedtest"
 	"pacelog/test/testcluster"
 )
 
@@ -78,6 +82,54 @@ func TestDisplacedBatchThatItsProducerHasSentAgainIsSkipped(t *testing.T) {
 	sendIdempotent(c, producerIDs[0], 0, "resent")
 	requireAppendedCount(t, c, 1, directory, "--group-id", "2")
 	require.Equal(t, "first\nreused sequence\nresent\nlost\n", c.MustRun("", "consume", "t"))
+}
+
+func TestDisplacedAppendThatItsNamedProducerHasSentAgainIsSkipped(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.CreateTopic(api.CreateTopicRequest{Name: "t"})
+	c.MustRun("first\n", "produce", "t")
+	c.RequireEqualReplicas()
+	directory := recoverWithoutAppends(t, c, func() {
+		sendNamed(c, "p", 0, "resent")
+		sendNamed(c, "p", 1, "equal")
+	})
+	sendNamed(c, "p", 0, "resent")
+	sendNamed(c, "p", 2, "equal")
+	sendNamed(c, "q", 1, "equal")
+	requireAppendedCount(t, c, 1, directory, "--group-id", "2")
+	require.Equal(t, "first\nresent\nequal\nequal\nequal\n", c.MustRun("", "consume", "t"))
+}
+
+// The log and the directory are the same if the producer has sent two equal records, of which the recovery has lost the first.
+func TestDisplacedRetryOfAProducerWithoutIdempotenceIsSkipped(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.CreateTopic(api.CreateTopicRequest{Name: "t"})
+	c.MustRun("first\n", "produce", "t")
+	c.RequireEqualReplicas()
+	sendRecord := func() {
+		record := &kgo.Record{Topic: "t", Key: []byte("key"), Value: []byte("resent"), Timestamp: time.Now().Truncate(time.Hour)}
+		require.NoError(t, c.NewKafkaClient(kgo.DisableIdempotentWrite()).ProduceSync(t.Context(), record).FirstErr())
+	}
+	directory := recoverWithoutAppends(t, c, sendRecord)
+	c.MustRun("other\n", "produce", "t")
+	sendRecord()
+	c.MustRun("", "group", "append-displaced", "t:0", directory, "--group-id", "2", "--replace-values")
+	var err error
+	if strings.Count(c.MustRun("", "consume", "t"), "resent") > 1 {
+		err = errors.New("the retry is duplicated")
+	}
+	expectedtest.RequireFailure(t, err, "is duplicated")
+}
+
+// sendNamed appends value to t:0 over HTTP.
+func sendNamed(c *testcluster.Cluster, producer string, sequence int, value string) {
+	query := url.Values{"partition": {"0"}, "producer": {producer}, "sequence": {fmt.Sprint(sequence)}}
+	c.WaitUntil("the append is acknowledged", func(ctx context.Context) error {
+		_, err := c.GetClient().AppendRecords(ctx, "t", query, []api.Record{{KeyValue: api.KeyValue{Key: []byte("key"), Value: []byte(value)}, TimestampMillis: -1}})
+		return err
+	})
 }
 
 func TestDisplacedRecordIsAppendedBesideAnOpenTransaction(t *testing.T) {

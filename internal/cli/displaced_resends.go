@@ -11,6 +11,7 @@ import (
 
 // An idempotent Kafka producer resends a batch that has got no acknowledgement, with the same sequence. The displaced batch
 // is then redundant. Equal content under an equal sequence proves that, without any inference about who has led the group.
+// Each append of a named HTTP producer counts as a producer of its own, by its batch.Batch.SetNamedAppendID.
 
 // batchSequence names a batch of an idempotent producer.
 type batchSequence struct {
@@ -58,7 +59,9 @@ func newResends() *resends {
 	return &resends{map[sentBatch]batchPosition{}, map[batchSequence]bool{}, map[int64]batchSequence{}, math.MaxInt32, map[batchSequence][]filteredBatch{}}
 }
 
-func isIdempotent(data batch.Batch) bool { return data.GetProducerID() >= 0 && !data.IsTransactional() }
+func isIdempotent(data batch.Batch) bool {
+	return data.GetProducerID() >= 0 && !data.IsTransactional() || data.HasNamedAppendID()
+}
 
 func getBatchSequence(data batch.Batch) batchSequence {
 	return batchSequence{data.GetProducerID(), data.GetProducerEpoch(), data.GetBaseSequence()}
@@ -68,11 +71,11 @@ func getBatchPosition(data batch.Batch) batchPosition {
 	return batchPosition{term: data.GetLeaderEpoch(), offset: data.GetBaseOffset()}
 }
 
-// visitSentRecords leaves out the base offset and the timestamps that the server has assigned.
+// visitSentRecords leaves out the base offset and the timestamps that the server may have assigned.
 func visitSentRecords(data batch.Batch, visit func(batch.Record) bool) error {
 	return data.VisitRecords(func(record *batch.Record) bool {
 		content := *record
-		if content.Offset -= data.GetBaseOffset(); data.HasLogAppendTime() {
+		if content.Offset -= data.GetBaseOffset(); data.HasLogAppendTime() || data.HasNamedAppendID() {
 			content.Timestamp = 0
 		}
 		return visit(content)

@@ -9,16 +9,27 @@
 | The command ran for ever beside an open transaction | It compared offsets with committed reads, which made no progress there | It reads uncommitted records |
 | A batch that its producer had resent was appended again | It looked only at the original offset | It first reads the log from the batch's term on, and skips a batch whose Kafka producer, epoch, sequence and content are there, or later in the directory |
 | A resent batch was appended again once compaction had removed some of its records, so an old value could replace a newer one (found by another such model) | It compared one hash of all records | It also accepts a batch with that sequence and offset count whose remaining records are equal at their offset deltas |
+| The retry of a named HTTP producer was appended again | Its name is in the WAL, but not in its batches | From cluster version 6, the batch's producer ID is a negative hash of the owner, name, epoch, sequence and content (`batch/named_append.go`), which Kafka's clients take for none. The command compares it like a Kafka sequence |
 | A record within 65 bytes of 4 MiB could not be appended | The header `pacelog-origin` made it too large for any topic | That record goes without the header. Its named producer still depends on it |
 | A record that an application had republished with that header was skipped | The header alone marked a copy | The command's copies have no Kafka producer, so a batch with one is an original |
 
 **Rejected:** Skipping every batch that a later term of the same generation has replaced. That would cover all producers, but it is the inference that the exports were built to avoid: after a rolled-back disk it drops acknowledged records.
 Comparing sequences without the content: franz-go reuses the sequence of a failed batch.
 
-**Open:** A resent batch that compaction or retention has removed whole is appended again. A retry of a producer without idempotence cannot be told from a second, equal append. A named HTTP producer's name is not in its batches, so its retries are not recognized either.
-A record that is republished without idempotence, with the header and the same timestamp, equals the command's own copy. A record without the header can be appended twice if a second recovery displaces its copy.
+Asking the partition for a named producer's sequences: it knows only the last five, and a recovery may have forgotten them.
 
-**Cost:** The scan ends once each displaced producer has passed its last sequence, or else at the log's end. It uses the requests of a backup; if those fail, the command warns and appends as before.
+**Open, and no fix is possible.** In each row, both histories leave the same log and the same directory.
 
-**Tests:** `TestDisplacedRecordIsAppendedBesideAnOpenTransaction`, `TestDisplacedBatchThatItsProducerHasSentAgainIsSkipped`, `TestDisplacedRecordWithoutRoomForItsOriginIsAppended`,
+| The displaced batch must be skipped | It must be appended |
+|---|---|
+| A producer without idempotence has resent it | The producer has sent an equal record twice, and both were acknowledged |
+| Its resend was stored, and compaction or retention has removed that whole | A batch with other content had those offsets, and was removed |
+| It is the command's own copy of a record | An application without idempotence has republished that record with the header and the same timestamp |
+
+The command appends in the first two rows, because a duplicate is the lesser harm. A record without the header can also be appended twice if a second recovery displaces its copy.
+`TestDisplacedRetryOfAProducerWithoutIdempotenceIsSkipped`
+
+**Cost:** A named append takes a second checksum, and eight bytes that do not compress. The scan ends once each displaced producer has passed its last sequence, or else at the log's end. It uses the requests of a backup; if those fail, the command warns and appends as before.
+
+**Tests:** `TestDisplacedRecordIsAppendedBesideAnOpenTransaction`, `TestDisplacedBatchThatItsProducerHasSentAgainIsSkipped`, `TestDisplacedAppendThatItsNamedProducerHasSentAgainIsSkipped`, `TestDisplacedRecordWithoutRoomForItsOriginIsAppended`,
 `TestRecordThatAKafkaProducerHasRepublishedIsNoCopy`, `TestResendIsRecognizedAfterCompaction`.
