@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/api"
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/version"
 	"pacelog/test/testcluster"
@@ -44,4 +46,27 @@ func TestVersionsHoldUnderEitherReleaseOfTheMetadataLeader(t *testing.T) {
 			require.NoError(t, client.DeleteTopic(t.Context(), "events"))
 		}
 	}
+}
+
+// The request reaches no code of this release.
+func TestNodeOfRelease4RefusesAnOutdatedVersion(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the released version")
+	}
+	t.Parallel()
+	const upgradedNode, releasedNode ids.Node = 1, 3
+	cluster, install := startRelease(t, buildRelease(t, version.Cluster4))
+	install(testcluster.GetBinary(t))
+	cluster.Terminate(upgradedNode)
+	cluster.Restart(upgradedNode)
+	cluster.WaitUntilHealthy()
+	cluster.CreateTopic(api.CreateTopicRequest{Name: "events"})
+	_, outdatedTag, _ := sendAdminRequest(t, cluster.GetURL(upgradedNode), "GET /topics/events", "", "")
+	require.NotEmpty(t, outdatedTag)
+	_, err := cluster.GetNodeClient(upgradedNode).AlterTopic(t.Context(), api.AlterTopicRequest{Name: "events"})
+	require.NoError(t, err)
+	if status, _, _ := sendAdminRequest(t, cluster.GetURL(releasedNode), "DELETE /topics/events", "", outdatedTag); status < http.StatusMultipleChoices {
+		err = errors.New("the node ignores If-Match")
+	}
+	expectedtest.RequireFailure(t, err, "ignores If-Match")
 }

@@ -46,13 +46,19 @@ func TestEveryReleaseBuilds(t *testing.T) {
 
 // startRelease starts a cluster of the released binary. A node runs the binary last passed to install when it starts.
 func startRelease(t *testing.T, released string) (c *testcluster.Cluster, install func(binary string)) {
-	link := filepath.Join(t.TempDir(), "pacelog")
+	link, install := linkRelease(t, released)
+	return testcluster.Start(t, testcluster.Options{Command: []string{link, "serve"}}), install
+}
+
+// linkRelease returns a symbolic link to released, which install redirects.
+func linkRelease(t *testing.T, released string) (link string, install func(binary string)) {
+	link = filepath.Join(t.TempDir(), "pacelog")
 	install = func(binary string) {
 		require.NoError(t, os.RemoveAll(link))
 		require.NoError(t, os.Symlink(binary, link))
 	}
 	install(released)
-	return testcluster.Start(t, testcluster.Options{Command: []string{link, "serve"}}), install
+	return link, install
 }
 
 // With each mix of versions, a replica backfills, the catalog and memberships change, and the replicas are compared.

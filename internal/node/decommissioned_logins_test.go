@@ -170,3 +170,20 @@ func TestDeletedTopicWithMostGroupsInterruptsNoLogin(t *testing.T) {
 	s.cutPower(leader, other)
 	require.False(t, s.scheduler.RunUntil(func() bool { return !holder.admitsOperator() }, time.Minute))
 }
+
+// The node sees the same if the others have revoked the user behind a partition, after its clean stop.
+func TestNodeThatStartsWithoutTheMetadataGroupServesItsHealthyGroup(t *testing.T) {
+	t.Parallel()
+	s := newAuthenticatedScenario(t)
+	leader, holder, _ := s.getMetadataRoles()
+	s.createSoleReplica(leader, holder)
+	s.cutPower(s.members...)
+	s.start(holder)
+	s.runFor(time.Minute)
+	require.Equal(t, holder.id, holder.node.GetGroupView(holder.node.GetCatalog().Topics["single"].Groups[0]).Leader)
+	var err error
+	if !holder.admitsOperator() {
+		err = errors.New("the node admits no login")
+	}
+	expectedtest.RequireFailure(t, err, "admits no login")
+}

@@ -28,6 +28,15 @@ Remembering each ID's state from the previous term was rejected: it decides noth
 | It also fails if the coordinator moves while the EndTxn is in flight, or is held by a backup | KafkaJS does not repeat it after `NOT_COORDINATOR`, with Kafka either |
 | A client that repeats EndTxn is unprotected if it sent the first one to a node that was not yet its coordinator, and that request is delayed until the node is | The node sees the same requests as from KafkaJS |
 
+**No fix is possible for the last row.** Node B is not the coordinator. A client without a name connects to it, and sends nothing further that arrives. Node A ends the client's first transaction, and takes the first batch of its second. B is elected, the client asks some node for its coordinator, and an EndTxn arrives at B.
+
+| | KafkaJS | A client that repeats EndTxn |
+|---|---|---|
+| That EndTxn was sent | Just now, for the second transaction | Before the election, for the first; the client repeated it at A, and its close of the connection was lost |
+| It must | Commit, because KafkaJS never repeats it | Be refused, because the second transaction is incomplete |
+
+With protocol version 1, both requests have the same producer ID, epoch and outcome, and every node has received the same bytes at the same times. Only the software name or protocol version 2 separates them. `TestUnnamedEndTxnThatIsDelayedToAFutureCoordinatorIsRefused`
+
 **Cost.** At most one reconnection for a producer whose transaction spans a change of its coordinator.
 
 **Test.** `TestEndTxnThatIsDelayedIntoALaterTermLeavesTheNextTransaction`, `TestUnrepeatableEndTxnCommitsAtANewCoordinator`, `TestEndOfACoordinatorsTermLeavesNoUnrepeatableClientOnARefusedConnection`, `TestConnectionThatDeliversARequestAfterACoordinatorsTermIsTrusted`.

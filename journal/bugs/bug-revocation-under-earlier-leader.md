@@ -12,6 +12,7 @@
 
 **Cost.** One more round of calls per revocation until the finalization. Beside a stopped node the outcome is unknown, as under a new leader at that version.
 
-**Left.** A revocation that is sent to a node of 0.4.0 under such a leader runs no new code.
+**Left.** A revocation that is sent to a node of 0.4.0 under such a leader runs no new code, so no change of this release can fix it. An upgraded follower could only withhold its vote, and the leader commits without it.
+`TestRevocationAtANodeOfRelease4NamesAnUnreachableNode`. The same holds for `If-Match` at such a node (`TestNodeOfRelease4RefusesAnOutdatedVersion`), and for a compaction that such a leader cancels: its followers must apply what it commits, or their logs would differ from its own.
 
 **Test.** `TestRevocationUnderAnEarlierLeaderNamesAnUnreachableNode`.

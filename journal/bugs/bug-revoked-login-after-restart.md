@@ -19,5 +19,6 @@ is recovered.
 
 **Why the cost stays:** A node that starts among silent peers observes the same after their power loss as behind a
 partition whose other side has revoked a user. Any login that it admits in the first case, it admits in the second.
+`TestNodeThatStartsWithoutTheMetadataGroupServesItsHealthyGroup` is the expected failure.
 
 **Since then:** [Access fails closed](../access-fails-closed.md) replaces this behaviour.
