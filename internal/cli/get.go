@@ -19,9 +19,9 @@ func newGetCommand() *cobra.Command {
 		Long: `Print the latest committed value of a key, and a newline. It fails if the key has no record, or
 its last one is a tombstone. The first lookup in a partition waits until the leader has indexed it.
 
-Without --group, it searches every partition, and fails if another has a record that is not older.
-Without --partitioner or --group, it also fails if compaction or retention may have removed a newer
-record from the partition that another partitioner gives the key.`,
+Without --partitioner or --group, it searches every partition, and fails if another has a record that
+is not older, or if compaction or retention may have removed a newer record from the partition that
+another partitioner gives the key.`,
 		Example: `  pacelog get shipments SHIP-1042 --partitioner murmur2
   pacelog get shipments SHIP-1042 --json`,
 	}, func(s *session, arguments []string) error {
@@ -41,7 +41,7 @@ record from the partition that another partitioner gives the key.`,
 		_, err = command.OutOrStdout().Write(append(latest.Record.Value, '\n'))
 		return err
 	})
-	command.Flags().Int32Var(&group, "group", 0, "`index` of the partition to search (default: all)")
+	command.Flags().Int32Var(&group, "group", 0, "`index` of the partition to search (default: those of the partitioner)")
 	command.Flags().StringVar(&partitioner, "partitioner", "any", "`name` of the producers' partitioner: murmur2 (Java, franz-go, pacelog), crc32 (librdkafka) or any")
 	return command
 }

@@ -88,7 +88,7 @@ func (k *keyOffsets) reserveEntry(class keyClass) bool {
 		return false
 	}
 	if int64(len(k.entries)) == k.reservedCount {
-		if !k.reserveBytes(indexedKeyBytes, isOptional) {
+		if !k.reserveBytes(indexedKeyBytes, isOptional) && (class == mappedKey || !k.reserveSearchBytes(indexedKeyBytes)) {
 			return false
 		}
 		k.reservedCount++

@@ -20,12 +20,18 @@ const (
 
 var errOnDemandIndexesBusy = fmt.Errorf("%w: the leader is searching %d other partitions for keys; retry", node.ErrUnavailable, maxRunningOnDemandCount)
 
-// reserveOnDemandIndex may exceed the limit by a sixteenth, so that full indexes do not fail the lookups of the keys that they hold.
-func (k *keyOffsets) reserveOnDemandIndex() bool {
-	k.isOnDemand = k.server.reserveKeyIndexBytes(onDemandIndexBytes, k.server.config.Limits.KeyIndexBytes/16*17)
-	if k.isOnDemand {
-		k.share.usedBytes.Add(onDemandIndexBytes)
+// reserveSearchBytes is for what every search of the topic needs: an on-demand index, or a misplaced key. It may exceed the limit by the
+// eighth that mustYield tolerates, so that full indexes do not fail the lookups of the keys that they hold.
+func (k *keyOffsets) reserveSearchBytes(byteCount int64) bool {
+	if !k.server.reserveKeyIndexBytes(byteCount, k.server.config.Limits.KeyIndexBytes/8*9) && !k.reserveWithinShare(byteCount) {
+		return false
 	}
+	k.share.usedBytes.Add(byteCount)
+	return true
+}
+
+func (k *keyOffsets) reserveOnDemandIndex() bool {
+	k.isOnDemand = k.reserveSearchBytes(onDemandIndexBytes)
 	return k.isOnDemand
 }
 

@@ -97,7 +97,7 @@ func (s *Server) getLatestRecord(w http.ResponseWriter, r *http.Request, princip
 	return nil
 }
 
-// searchPartitions reads every partition in which partitioner has put key, asks the others for a newer record, and leaves c.target at that of the result.
+// searchPartitions reads every partition in which partitioner has put key, and leaves c.target at that of the result.
 func (c *cursor) searchPartitions(ctx context.Context, topic *controller.Topic, key []byte, partitioner string) (found latestRecord, failure *apiError) {
 	if len(key) == 0 && partitioner != murmur2Partitioner { // librdkafka chooses a random partition for it.
 		return c.scanPartitions(ctx, topic, key, nil)
@@ -112,7 +112,7 @@ func (c *cursor) searchPartitions(ctx context.Context, topic *controller.Topic, 
 		candidates = append(candidates, keyCandidate{index, found.keyState})
 	}
 	indexes := listNewestPartitions(placements, candidates)
-	if len(indexes) == 1 && len(candidates) < len(topic.Groups) {
+	if len(indexes) == 1 && partitioner == anyPartitioner && len(candidates) < len(topic.Groups) {
 		newest := candidates[slices.IndexFunc(candidates, func(candidate keyCandidate) bool { return candidate.index == indexes[0] })]
 		if failure := c.checkUnmappedPartitions(ctx, topic, key, candidates, newest); failure != nil {
 			return latestRecord{}, failure

@@ -138,7 +138,7 @@ paths:
       description: >-
         Linearizable within a partition. Without partition, it reads those of the partitioner for every partition count that
         the topic has had, and gives 409 ambiguous_key unless only one can have, or have had, the newest record.
-        It also searches all other partitions, and gives 409 if one has a record that is not older.
+        If none has a record, or no partitioner is named, it also searches all others, and gives 409 if one has a record that is not older.
         A missing key or a tombstone gives 404 unknown_key.
       parameters:
         - $ref: "#/components/parameters/topic"

@@ -22,6 +22,6 @@ the log no longer tells that history from one with a late tombstone.
 That costs one index lookup per partition, and at first their indexes. An offline partition or a full index is left out: otherwise one of them would fail the lookups of every key, which worked before.
 In the first version, those indexes took all the memory: with 2,000 partitions and 256 MiB, the first lookup succeeded and the next three got 429. They now get at most half of it, and are dropped once another index is refused any.
 
-Those two, and a request that names the partitioner, [were fixed later](bug-get-skips-partitions-that-cannot-answer.md).
+Those two [were fixed later](bug-get-skips-partitions-that-cannot-answer.md). A request that names the partitioner stays open.
 
 **Test.** `TestLatestRecordIsNoValueThatARecordInAnUnrelatedPartitionHasReplaced`, `TestIndexesOfUnrelatedPartitionsFailNoLookup`, `TestLatestRecordIsFoundInAPartitionThatNoPartitionerSelects`, `TestGetRefusesAValueThatAPurgedTombstoneInAnEarlierPartitionMayHaveReplaced` and `TestRemovalTimesBoundEachRemovedRecord`.
