@@ -143,10 +143,14 @@ func TestRecoveryKeepsACommitWithALostMarkerAfterLaterAborts(t *testing.T) {
 // The second transaction starts while the first one's marker is pending, and the coordinator dies before it stores its completion.
 func TestRepeatedMarkerCoversNoRecordOfTheNextTransaction(t *testing.T) {
 	if testing.Short() {
-		t.Skip("recovers two clusters")
+		t.Skip("recovers three clusters")
 	}
 	t.Parallel()
-	for name, first := range map[string]kgo.TransactionEndTry{"commit": kgo.TryCommit, "abort": kgo.TryAbort} {
+	for name, test := range map[string]struct {
+		first       kgo.TransactionEndTry
+		losesMarker bool
+	}{"commit": {kgo.TryCommit, true}, "abort": {kgo.TryAbort, true}, "intact commit marker": {kgo.TryCommit, false}} {
+		first := test.first
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := testcluster.Start(t, testcluster.Options{})
@@ -167,17 +171,25 @@ func TestRepeatedMarkerCoversNoRecordOfTheNextTransaction(t *testing.T) {
 			require.NoError(t, client.ProduceSync(t.Context(), kgo.StringRecord("second")).FirstErr())
 			c.Kill(coordinator)
 			recoverWithDamage(t, c, func() { c.Restart(coordinator) }, func(content []byte) []int {
-				return []int{bytes.Index(content, []byte(markerTexts[first])), bytes.Index(content, []byte("opening"))}
+				positions := []int{bytes.Index(content, []byte("opening"))}
+				if test.losesMarker {
+					positions = append(positions, bytes.Index(content, []byte(markerTexts[first])))
+				}
+				return positions
 			})
 			expectedText := "plain\n"
-			if err := client.EndTransaction(t.Context(), !first); first == kgo.TryCommit {
-				require.NoError(t, err)
+			if first == kgo.TryCommit {
 				expectedText = "first\nplain\n"
-			} else {
-				require.Error(t, err, "the commit would lack its intact record")
+			}
+			endsByRecovery := first == kgo.TryAbort || !test.losesMarker
+			if !endsByRecovery {
+				require.NoError(t, client.EndTransaction(t.Context(), kgo.TryAbort))
 			}
 			c.MustRun("plain\n", "produce", "events")
 			waitForOutput(c, expectedText, "consume", "events")
+			if endsByRecovery {
+				require.Error(t, client.EndTransaction(t.Context(), kgo.TryCommit), "the commit would lack its intact record")
+			}
 		})
 	}
 }

@@ -8,6 +8,9 @@
 
 **Fix.** The coordinator vouches for them only if every transaction of the epoch has committed, which its record now says. With protocol version 2, each transaction has its own epoch.
 
+A second such model then showed the same with the *next* transaction: a coordinator that had [inherited pending markers](bug-repeated-marker-covers-next-transaction.md) vouched for the epoch while it aborted the ongoing transaction, whose records those were.
+It now vouches for no epoch in which the ongoing transaction may have records there (`TestRepeatedMarkerCoversNoRecordOfTheNextTransaction`, with the marker intact).
+
 **Rejected.** Never committing such a transaction: it would hide the intact records of every producer that commits during the outage.
 
 **Cost.** One byte in tag 4 of a transaction's record. After an abort in the same epoch, the intact records of a transaction that commits during the outage stay hidden if its opening entry is lost.

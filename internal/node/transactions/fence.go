@@ -95,9 +95,11 @@ func (s *Service) serveFence(payload []byte, reply func([]byte)) {
 		return
 	}
 	s.startRequest(&request{id: p.active[index].id, done: finish, attempt: func(p *partition, e *entry) (bool, error) {
-		isCommitting = e.hasEpochOnlyCommits && listsGroup(&e.ended) && e.ended.Epoch == producer.Epoch && !e.mayHaveLostLaterTransactions()
+		mayHaveOngoingRecords := listsGroup(&e.ongoing) && e.mayHaveOpenedOngoing()
+		isCommitting = e.hasEpochOnlyCommits && listsGroup(&e.ended) && e.ended.Epoch == producer.Epoch && !e.mayHaveLostLaterTransactions() &&
+			(!mayHaveOngoingRecords || e.ongoing.Epoch != producer.Epoch)
 		switch {
-		case !listsGroup(&e.ongoing) || !e.mayHaveOpenedOngoing():
+		case !mayHaveOngoingRecords:
 		case !e.hasPendingMarkers():
 			p.abortEntry(e)
 		case e.ongoing.ProducerID == e.producer.ID: // The abort must follow the markers, one of which waits for this reply.
