@@ -123,6 +123,25 @@ func TestDisplacedRetryOfAProducerWithoutIdempotenceIsSkipped(t *testing.T) {
 	expectedtest.RequireFailure(t, err, "is duplicated")
 }
 
+func TestDisplacedTransactionIsAppendedOnlyIfItHasCommitted(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.CreateTopic(api.CreateTopicRequest{Name: "t"})
+	client := newTransactionalClient(c, "id", "t", kgo.TransactionTimeout(15*time.Minute))
+	runTransaction(t, client, kgo.TryCommit, "k=first")
+	waitForOutput(c, "first\n", "consume", "t")
+	c.RequireEqualReplicas()
+	directory := recoverWithoutAppends(t, c, func() {
+		c.MustRun("plain\n", "produce", "t")
+		runTransaction(t, client, kgo.TryAbort, "k=aborted")
+		runTransaction(t, client, kgo.TryCommit, "k=committed")
+		writeTransaction(t, client, "k=open")
+	})
+	requireAppendedCount(t, c, 2, directory, "--group-id", "2")
+	requireAppendedCount(t, c, 0, directory, "--group-id", "2")
+	require.Equal(t, "first\nplain\ncommitted\n", c.MustRun("", "consume", "t"))
+}
+
 // sendNamed appends value to t:0 over HTTP.
 func sendNamed(c *testcluster.Cluster, producer string, sequence int, value string) {
 	query := url.Values{"partition": {"0"}, "producer": {producer}, "sequence": {fmt.Sprint(sequence)}}

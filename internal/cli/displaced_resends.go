@@ -161,12 +161,13 @@ func (r *resends) findResend(data batch.Batch) (last batchPosition, isFound bool
 	return last, isFound && last != getBatchPosition(data)
 }
 
-// loadResends reads the displaced batches, and the log from their first term on.
+// loadResends reads the displaced batches with their commit markers, and the log from their first term on.
 func (a *displacedAppender) loadResends(visitBatches func(func(batch.Batch) error) error) error {
-	a.resends = newResends()
+	a.resends, a.commits = newResends(), displacedCommits{}
 	_ = visitBatches(func(data batch.Batch) error { // the second pass reports unreadable data
 		if data.GetNextOffset() > a.fromOffset {
 			a.resends.addDisplacedBatch(data)
+			a.commits.addBatch(data)
 		}
 		return nil
 	})

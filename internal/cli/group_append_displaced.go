@@ -34,7 +34,7 @@ type displacedAppendResult struct {
 	AppendedCount int `json:"appended_count"`
 	// SkippedCount records were at their offsets in the log, or their producer or an earlier run had appended them again.
 	SkippedCount int `json:"skipped_count"`
-	// TransactionalCount records were omitted, because their transactions may be aborted or incomplete.
+	// TransactionalCount records were omitted, because their transactions may be aborted.
 	TransactionalCount int `json:"transactional_count,omitempty"`
 }
 
@@ -49,6 +49,7 @@ type displacedAppender struct {
 	mayHaveRemovedRecords bool
 
 	resends *resends
+	commits displacedCommits
 
 	page      *api.RecordPage // the latest, from pageStart
 	pageStart int64
@@ -72,7 +73,7 @@ A record that the log holds at its original offset is skipped, and so is one tha
 appended before, so it can be repeated, interrupted, and run for each node's directory as the same user.
 Some records may never have been acknowledged. Those that an idempotent Kafka producer has sent again are skipped,
 but the retries of other producers cannot be recognized; see 'group print-displaced'.
-The records of Kafka transactions are omitted and counted, because they may be aborted or incomplete.
+The records of a Kafka transaction are omitted and counted, unless the directory also shows its commit.
 GROUP is TOPIC:NUMBER. ` + displacedDirectoryHelp,
 		Example: "  pacelog group append-displaced telemetry:17 /var/lib/pacelog/displaced/19-0-export",
 	}, func(s *session, arguments []string) error {
@@ -139,7 +140,7 @@ func (a *displacedAppender) appendBatch(data batch.Batch) error {
 	if data.GetNextOffset() <= a.fromOffset {
 		return nil
 	}
-	if data.IsTransactional() {
+	if data.IsTransactional() && !a.commits.coversBatch(data) {
 		if !data.IsControl() {
 			a.result.TransactionalCount += data.GetRecordCount()
 		}

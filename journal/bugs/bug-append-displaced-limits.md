@@ -10,6 +10,7 @@
 | A batch that its producer had resent was appended again | It looked only at the original offset | It first reads the log from the batch's term on, and skips a batch whose Kafka producer, epoch, sequence and content are there, or later in the directory |
 | A resent batch was appended again once compaction had removed some of its records, so an old value could replace a newer one (found by another such model) | It compared one hash of all records | It also accepts a batch with that sequence and offset count whose remaining records are equal at their offset deltas |
 | The retry of a named HTTP producer was appended again | Its name is in the WAL, but not in its batches | From cluster version 6, the batch's producer ID is a negative hash of the owner, name, epoch, sequence and content (`batch/named_append.go`), which Kafka's clients take for none. The command compares it like a Kafka sequence |
+| The records of committed transactions were omitted | The command did not read the markers | A commit marker in the directory vouches for its producer's batches of the same term (`cli/displaced_commits.go`). One of an earlier term may be a replaced batch of an aborted transaction, and is still omitted and counted, like those whose marker is elsewhere |
 | A record within 65 bytes of 4 MiB could not be appended | The header `pacelog-origin` made it too large for any topic | That record goes without the header. Its named producer still depends on it |
 | A record that an application had republished with that header was skipped | The header alone marked a copy | The command's copies have no Kafka producer, so a batch with one is an original |
 
@@ -31,5 +32,5 @@ The command appends in the first two rows, because a duplicate is the lesser har
 
 **Cost:** A named append takes a second checksum, and eight bytes that do not compress. The scan ends once each displaced producer has passed its last sequence, or else at the log's end. It uses the requests of a backup; if those fail, the command warns and appends as before.
 
-**Tests:** `TestDisplacedRecordIsAppendedBesideAnOpenTransaction`, `TestDisplacedBatchThatItsProducerHasSentAgainIsSkipped`, `TestDisplacedAppendThatItsNamedProducerHasSentAgainIsSkipped`, `TestDisplacedRecordWithoutRoomForItsOriginIsAppended`,
+**Tests:** `TestDisplacedRecordIsAppendedBesideAnOpenTransaction`, `TestDisplacedBatchThatItsProducerHasSentAgainIsSkipped`, `TestDisplacedAppendThatItsNamedProducerHasSentAgainIsSkipped`, `TestDisplacedTransactionIsAppendedOnlyIfItHasCommitted`, `TestDisplacedCommitMarkerCoversOnlyItsOwnBatches`, `TestDisplacedRecordWithoutRoomForItsOriginIsAppended`,
 `TestRecordThatAKafkaProducerHasRepublishedIsNoCopy`, `TestResendIsRecognizedAfterCompaction`.
