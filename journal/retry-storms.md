@@ -98,7 +98,7 @@ from about 60 s, half of the groups had changed their leader at 18 s, and a peer
 
 ## What remains
 
-- The start queue is unfair while it lasts. A new client with a timeout under 5 s may not get in; any other waits up to 5 s.
+- A client that retries waits up to 5 s in the start queue. [New clients pass it](bugs/bug-new-client-waits-behind-retries.md), unless the listen queue is full.
 - Behind the proxy or TLS, a delayed connection whose client has given up is still started, at the usual cost. HTTP connections are not delayed.
 - A leader that serves a tenth of its load keeps its groups for their minute, and a group whose requests are not even read does not count as failing.
 - A pipelined loop reads its peers only after the tasks of up to 512 readers, which took 130 ms here. Fewer readers per batch were worse.

@@ -22,8 +22,8 @@ const (
 	// Each startInterval starts one waiting connection while the loop is that late, and otherwise one more than the
 	// previous did.
 	startInterval = 20 * time.Millisecond
-	// maxPriorityAge is how much earlier than the newest waiter another may have been accepted to start before it.
-	maxPriorityAge = 250 * time.Millisecond
+	// A connection passes a newer one whose client has connected retryRatio times as often.
+	retryRatio = 4
 	// maxStartDelay bounds the wait of a connection.
 	maxStartDelay = 5 * time.Second
 	// peekBytes hold a PROXY header and a health probe, or the header of a request.
@@ -32,8 +32,8 @@ const (
 
 // startQueue delays accepted connections while the node cannot answer its established ones in time. A client whose request
 // times out sends it again on a new connection. If all of those were served, every answer would be too late, and the node
-// would do nothing but read retries. The newest start first, because their clients are the least likely to have given up,
-// and among them the one whose client has connected least often, so that a new client need not outlast the retries of others.
+// would do nothing but read retries. The newest starts first, because its client is the least likely to have given up.
+// A client that has connected far less often passes it, and so need not outlast the retries of others.
 // A health probe waits for one startInterval. See journal/retry-storms.md.
 type startQueue struct {
 	ctx             context.Context
@@ -49,9 +49,9 @@ type startQueue struct {
 }
 
 type startWaiter struct {
-	conn       *net.TCPConn
-	acceptTime time.Time
-	source     uint64 // see hashSource; set with the first input
+	conn         *net.TCPConn
+	acceptTime   time.Time
+	arrivalCount *int // of its client; set with the first input
 }
 
 func (q *startQueue) getCount() int {
@@ -101,8 +101,7 @@ func (q *startQueue) releaseWaiters() {
 			case bytes.HasSuffix(input, []byte(adminapi.HealthProbe)):
 				q.startConnection(waiter.conn)
 			case isStopped || len(input) > 0 || time.Since(waiter.acceptTime) > probeTimeout:
-				waiter.source = hashSource(waiter.conn, input)
-				arrivals.addArrival(waiter.acceptTime, waiter.source)
+				waiter.arrivalCount = arrivals.addArrival(waiter.acceptTime, hashSource(waiter.conn, input))
 				waiters = append(waiters, waiter)
 			default:
 				return false
@@ -110,7 +109,7 @@ func (q *startQueue) releaseWaiters() {
 			return true
 		})
 		for remainingCount := startCount; len(waiters) > 0 && (remainingCount > 0 || isStopped); {
-			index := chooseWaiter(waiters, &arrivals)
+			index := chooseWaiter(waiters)
 			if q.releaseWaiter(waiters[index]) {
 				remainingCount--
 			}
@@ -123,15 +122,15 @@ func (q *startQueue) releaseWaiters() {
 }
 
 // chooseWaiter returns the index of the next connection to start. waiters is not empty, and has the oldest first.
-func chooseWaiter(waiters []startWaiter, arrivals *arrivalCounts) int {
-	chosenIndex := len(waiters) - 1
-	oldestTime, lowestCount := waiters[chosenIndex].acceptTime.Add(-maxPriorityAge), arrivals.bySource[waiters[chosenIndex].source]
-	for index := chosenIndex - 1; index >= 0 && lowestCount > 1 && !waiters[index].acceptTime.Before(oldestTime); index-- {
-		if count := arrivals.bySource[waiters[index].source]; count < lowestCount {
-			chosenIndex, lowestCount = index, count
+func chooseWaiter(waiters []startWaiter) int {
+	newestIndex := len(waiters) - 1
+	maxCount := *waiters[newestIndex].arrivalCount / retryRatio
+	for index := newestIndex - 1; index >= 0 && maxCount > 0; index-- {
+		if *waiters[index].arrivalCount <= maxCount {
+			return index
 		}
 	}
-	return chosenIndex
+	return newestIndex
 }
 
 // releaseWaiter starts a connection, unless its client has given up.

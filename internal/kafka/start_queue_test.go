@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -11,7 +12,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	adminapi "pacelog/internal/api"
+	"pacelog/internal/expectedtest"
 )
+
+const tlsRecord = "\x16\x03\x01\x00\x0b\x01\x00\x00\x07\x03\x03\x00\x00\x01"
 
 // startQueueFixture is a startQueue whose loop is late until inputDelay is cleared.
 type startQueueFixture struct {
@@ -50,6 +54,13 @@ func (f *startQueueFixture) acceptClient(input []byte) (accepted *net.TCPConn, c
 	return accepted, client
 }
 
+func waitForInput(t *testing.T, conn *net.TCPConn, byteCount int) {
+	require.Eventually(t, func() bool {
+		received, _ := peekInput(conn)
+		return len(received) == byteCount
+	}, time.Minute, time.Millisecond)
+}
+
 func encodeEmptyProduce(acks int16, timeout time.Duration) []byte {
 	request := &kmsg.ProduceRequest{Version: 9, Acks: acks, TimeoutMillis: int32(timeout.Milliseconds())}
 	return kmsg.NewRequestFormatter().AppendRequest(nil, request, 1)
@@ -82,7 +93,6 @@ func TestNewClientStartsBeforeTheNewerRetriesOfOthers(t *testing.T) {
 	encodeProxyHeader := func(host byte) string {
 		return proxySignature + string([]byte{proxyCommandRelay, 0x11, 0, 12, 192, 0, 2, host, 192, 0, 2, 1, 1, 1, 1, 1})
 	}
-	const tlsRecord = "\x16\x03\x01\x00\x0b\x01\x00\x00\x07\x03\x03\x00\x00\x01"
 	for name, test := range map[string]struct {
 		newInput    string
 		retryInputs [2]string
@@ -92,18 +102,34 @@ func TestNewClientStartsBeforeTheNewerRetriesOfOthers(t *testing.T) {
 		"address with TLS":         {encodeProxyHeader(8) + tlsRecord + "a", [2]string{encodeProxyHeader(7) + tlsRecord + "b", encodeProxyHeader(7) + tlsRecord + "c"}},
 	} {
 		f, acceptTime := newStartQueueFixture(t), time.Now()
-		for _, input := range []string{test.newInput, test.retryInputs[0], test.retryInputs[1]} {
+		for _, input := range []string{test.newInput, test.retryInputs[0], test.retryInputs[1], test.retryInputs[0], test.retryInputs[1]} {
 			accepted, _ := f.acceptClient([]byte(input))
-			require.Eventually(t, func() bool {
-				received, _ := peekInput(accepted)
-				return len(received) == len(input)
-			}, time.Minute, time.Millisecond)
+			waitForInput(t, accepted, len(input))
 			f.arrivals = append(f.arrivals, startWaiter{conn: accepted, acceptTime: acceptTime})
+			acceptTime = acceptTime.Add(time.Second)
 		}
 		newClient := f.arrivals[0].conn
 		f.releaseWaiters()
 		require.Same(t, newClient, <-f.started, name)
 	}
+}
+
+// TLS hides the client IDs, and all clients have one address.
+func TestNewClientOnTheHostOfRetryingOnesStartsFirst(t *testing.T) {
+	t.Parallel()
+	f := newStartQueueFixture(t)
+	for range 1 + 2*retryRatio {
+		accepted, _ := f.acceptClient([]byte(tlsRecord))
+		waitForInput(t, accepted, len(tlsRecord))
+		f.arrivals = append(f.arrivals, startWaiter{conn: accepted, acceptTime: time.Now()})
+	}
+	newClient := f.arrivals[0].conn
+	f.releaseWaiters()
+	var err error
+	if <-f.started != newClient {
+		err = errors.New("a retry starts first")
+	}
+	expectedtest.RequireFailure(t, err, "a retry starts first")
 }
 
 func TestTruncatedInputHasASource(t *testing.T) {

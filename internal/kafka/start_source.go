@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxSourceCount bounds the entries of arrivalCounts. A further source counts as one without arrivals.
+	// maxSourceCount bounds the entries of arrivalCounts. A further source counts as one without earlier arrivals.
 	maxSourceCount = 1 << 16
 	// arrivalHalfLife is the interval at which arrivalCounts halves its counts.
 	arrivalHalfLife = 10 * time.Second
@@ -19,25 +19,33 @@ const (
 
 // arrivalCounts counts the recently delayed connections by the result of hashSource. The zero value is ready.
 type arrivalCounts struct {
-	bySource  map[uint64]int
+	bySource  map[uint64]*int
 	decayTime time.Time
 }
 
-func (a *arrivalCounts) addArrival(now time.Time, source uint64) {
+// addArrival returns the count of source, which later calls update.
+func (a *arrivalCounts) addArrival(now time.Time, source uint64) *int {
 	if a.bySource == nil {
-		a.bySource, a.decayTime = map[uint64]int{}, now
+		a.bySource, a.decayTime = map[uint64]*int{}, now
 	}
 	if now.Sub(a.decayTime) >= arrivalHalfLife {
 		a.decayTime = now
 		for key, count := range a.bySource {
-			if a.bySource[key] = count / 2; count < 2 {
+			if *count < 2 {
 				delete(a.bySource, key)
+			} else {
+				*count /= 2
 			}
 		}
 	}
-	if len(a.bySource) < maxSourceCount || a.bySource[source] > 0 {
-		a.bySource[source]++
+	count := a.bySource[source]
+	if count == nil {
+		if count = new(int); len(a.bySource) < maxSourceCount {
+			a.bySource[source] = count
+		}
 	}
+	*count++
+	return count
 }
 
 // hashSource identifies the client of conn, whose input starts with input, by its address and its client ID. TLS hides the

@@ -25,6 +25,20 @@ but then replicas left and regained the tail in turn, and never were all in step
 | Follow it down to 80% of the goodput | A load between 80 and 100% would build a backlog for good, and a much slower disk would cost a fifth for nothing. Not built |
 | Report the node as ready | An operator would then stop a second node, and the slow disk would have to take the load |
 
+**A later attempt** capped each leader's rate while it shed load anyway and the returning node was not ready. The prototype took both from the test. Disks of 6 MiB/s, 90 s in virtual time, one run each; goodput is in percent of a disk:
+
+| The returning disk | Offered | Without a cap: first ready; goodput | Capped at 50% |
+|---|---|---|---|
+| 100% | 150% | 13 s; 83 | 7 s; 83 |
+| 80% | 150% | Never; 72 | 11 s, and for 52 s in all; 67 |
+| 65% | 70% | Never; 70 | Never; 68 |
+| 65% | 150% for 5 s, then 70% | Never; 71 | 20 s, and for 6 s in all; **55** |
+| 30% | The same | Never; 71 | Never; **44** |
+| 30% | 150% | Never; 76 | Never; **45** |
+
+It would pass the expected failure, but was not kept. The cap sustains the shedding that enables it, so a brief overload left a load that the majority can store refused for good. A capped leader sees the same full queue at 70% as at 150%.
+Lifting the cap periodically would bound that, and was not built. In the third row, no rule can both acknowledge the load and bring the node in step.
+
 **On real processes,** `bench/scenarios/overload/rack-away.yaml` has six nodes of four cores, 600 partitions and 30,000 appends/s. With a rack away, one remaining server gets one core, then 30 ms of delay, and then a disk
 of 30 MiB/s with syncs of 15 ms. The rack returns with 1.3 cores per node. In three runs each of release 0.5.0 and a0cc9874, none of about 2 million appends failed, and the rack was in step after 2.0 to 3.7 s.
 The worst window's p99 was 311 to 414 ms, during the delay.
