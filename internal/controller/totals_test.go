@@ -2,10 +2,12 @@ package controller
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 )
 
@@ -54,4 +56,21 @@ func TestTotalsPlaceGroupsAsTheWholeLayoutDoes(t *testing.T) {
 		require.Nil(t, refusal)
 		require.Equal(t, expectedRecords, records)
 	}
+}
+
+func TestCreationCopiesNothingOfAnotherTopic(t *testing.T) {
+	const otherGroupCount = 10_000
+	m := newModel(t, 1, 1, 1)
+	m.createTopic("other", otherGroupCount, 3)
+	plan, refusal := Plan(m.catalog, m.getView(), Command{CreateTopic: &CreateTopic{Name: "events", GroupCount: 1, ReplicaCount: 3}})
+	require.Nil(t, refusal)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := m.catalog.Apply(plan)
+	runtime.ReadMemStats(&after)
+	require.NoError(t, err)
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; allocatedBytes > 8*otherGroupCount {
+		err = fmt.Errorf("the creation allocates %d bytes beside %d other groups", allocatedBytes, otherGroupCount)
+	}
+	expectedtest.RequireFailure(t, err, "the creation allocates")
 }

@@ -30,3 +30,17 @@ func TestDecompressionStaysWithinASmallMemoryLimit(t *testing.T) {
 	}
 	expectedtest.RequireFailure(t, err, "above the memory limit")
 }
+
+func TestPartitionsThatExceedTheMemoryLimitAreRefused(t *testing.T) {
+	const limitBytes, partitionCount = 64 << 20, 5000
+	if testing.Short() {
+		t.Skip("creates 5,000 partitions")
+	}
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, Arguments: []string{"--memory-limit=64MiB"}})
+	cluster.CreateTopic(api.CreateTopicRequest{Name: topic, GroupCount: partitionCount, ReplicaCount: 1})
+	var err error
+	if peakBytes := getPeakResidentBytes(t, cluster.GetNode(1).GetProcessID()); peakBytes > limitBytes {
+		err = fmt.Errorf("the topic was created, and peak RSS is %d MiB", peakBytes>>20)
+	}
+	expectedtest.RequireFailure(t, err, "the topic was created")
+}

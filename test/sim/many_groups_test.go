@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pacelog/internal/expectedtest"
 	"pacelog/internal/ids"
 	"pacelog/internal/replica"
 	"pacelog/internal/storage/vfs/memfs"
@@ -89,5 +91,25 @@ func TestGroupIsIdleOnItsOtherServersWhileAFollowerHasAGap(t *testing.T) {
 		s.waitUntil("the announcement of the filled replica", 30*time.Second, func() bool {
 			return len(s.leader.process.node.GetGroupView(dataGroup).InStep) == 3
 		})
+	})
+}
+
+// Each visit and each status of the returning server covers them all, which delays the appends that it takes part in.
+func TestRestartedServerActivatesABoundedNumberOfItsReplicas(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("restarts 4,000 replicas")
+	}
+	runWithManyIdleGroups(t, func(c *cluster) {
+		restarted := c.servers[2]
+		restarted.kill()
+		c.scheduler.RunFor(time.Second)
+		restarted.start()
+		c.scheduler.RunFor(100 * time.Millisecond)
+		var err error
+		if peakCount := restarted.measurePeakActiveCount(t, restarted.isVoterOfManyGroups); peakCount >= manyGroupCount/2 {
+			err = fmt.Errorf("%d of %d replicas are active at once", peakCount, manyGroupCount)
+		}
+		expectedtest.RequireFailure(t, err, "are active at once")
 	})
 }
