@@ -14,8 +14,8 @@ import (
 // the large buffers that clients make it allocate during a collection; see journal/client-memory.md.
 const runtimeLimitPercent = 75
 
-// replicaBytes is the live memory of a replica without records or producers; see journal/bugs/bug-replicas-outside-memory-budgets.md.
-const replicaBytes = 10 << 10
+// replicaBytes is the memory of a replica with segments, without its records and producers; see journal/bugs/bug-replicas-outside-memory-budgets.md.
+const replicaBytes = 14 << 10
 
 func computeMemorySharePerReplica(memoryLimitBytes int64) float64 {
 	return replicaBytes / float64(memoryLimitBytes/100*runtimeLimitPercent)

@@ -6,7 +6,7 @@
 
 **Causes.**
 
-- An idle replica takes 10 KiB, so these took 200 MiB. Every bound still divided the whole limit, and the collector was left almost no room for garbage.
+- An empty replica takes 10 KiB, so these took 200 MiB, and more once they had segments. Every bound still divided the whole limit, and the collector was left almost no room for garbage.
 - The Go runtime gives its collector at most half of the CPU time, and beyond that ignores its soft limit. Only allocations from 512 KiB waited for it. Small appends and their retries did not.
 
 **Fix.**
@@ -15,8 +15,16 @@
 - From 60% of the limit in live memory, the budget of small appends shrinks to an eighth (`memory/ceiling.go`).
 - Above the highest soft limit, a client's reservation of any size waits for one collection, if that can release a sixteenth of the limit (`memory/collector.go`). Without that condition, a node whose live memory is too large would only collect.
 
-The same load then peaked at 459 MiB in 50 s, on a host that was busier still.
+| A replica counts as | Peak RSS, MiB | Failed appends of another topic, of about 20,000 |
+|---|---|---|
+| 10 KiB | 459, 496, 512 | 256, in the one run that had that topic |
+| **14 KiB** | 437, 444 | 0, 0 |
 
-**Cost.** With 20,000 replicas at 512 MiB, replicas sync and evict their producers at half of the earlier size, and so twice as often. With 1,000 replicas, or 8,000 at 4 GiB, it is 3% sooner.
+These are single runs on tmpfs, with 8 CPUs of a host whose load was 50 to 330.
+
+**Left.** That load is still beyond such a node. It acknowledged about 4,000 appends/s and refused the rest, and the other topic's p99 was 3 to 8 s. Back at 2,000 appends/s, that p99 was below 0.3 s after 10 s.
+Nothing refuses partitions whose replicas alone exceed a node's memory, because the catalog does not know that memory: `TestPartitionsThatExceedTheMemoryLimitAreRefused` is an expected failure.
+
+**Cost.** With 20,000 replicas at 512 MiB, replicas sync and evict their producers at 29% of the earlier size, and so over three times as often. With 1,000 replicas, or 8,000 at 4 GiB, it is 4% sooner.
 
 **Tests.** `TestUnsyncedBatchesLeaveTheMemoryOfTheReplicas`, `TestFewerSmallAppendsWaitWhileLiveMemoryLeavesNoRoomForGarbage`, `TestSmallReservationsWaitForACollectionOnlyIfItReleasesMemory`.
