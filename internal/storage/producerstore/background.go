@@ -33,6 +33,7 @@ type background struct {
 
 	merge          *merge
 	mergeRetryTime time.Duration
+	isMergeQueued  bool // in Budget.mergeQueue
 	transferState
 	unreadableState
 	verification   *verification
@@ -51,10 +52,10 @@ func (s *Store) Tick() {
 	s.verifyNextBlocks()
 }
 
-// HasWork reports whether Tick has anything to do, other than the periodic verification of a run.
+// HasWork reports whether Tick has anything to do, other than the periodic verification of a run, or a merge that waits for a slot.
 func (s *Store) HasWork() bool {
 	return !s.isLoaded || s.isBusy || s.isVerifyingAll || s.merge != nil || s.verification != nil || s.HasGaps() ||
-		len(s.obsoleteNames)+len(s.unwritten)+len(s.suspendedRuns)+len(s.lookups) > 0 || len(s.selectMergeInputs()) > 0 ||
+		len(s.obsoleteNames)+len(s.unwritten)+len(s.suspendedRuns)+len(s.lookups) > 0 || !s.isMergeQueued && len(s.selectMergeInputs()) > 0 ||
 		slices.ContainsFunc(s.runs, func(held *run) bool { return held.verifyTime == 0 })
 }
 

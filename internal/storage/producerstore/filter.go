@@ -41,6 +41,7 @@ type Budget struct {
 	retainedLookupCount int
 	transferCount       int
 	mergeCount          int
+	mergeQueue          []*Store // wait for a merge slot, each at most once
 }
 
 func (b *Budget) allocateFilter(keyCount int64) filter {

@@ -43,11 +43,16 @@ func (s *Store) selectMergeInputs() []*run {
 }
 
 func (s *Store) startMerge() {
-	if s.merge != nil || s.budget.mergeCount >= maxMergeCount || s.host.Now() < s.mergeRetryTime {
+	isBudgetFull := s.budget.mergeCount >= maxMergeCount
+	if s.merge != nil || isBudgetFull && s.isMergeQueued || s.host.Now() < s.mergeRetryTime {
 		return
 	}
 	inputs := s.selectMergeInputs()
 	if len(inputs) == 0 || !s.host.HasDiskSpace() {
+		return
+	}
+	if isBudgetFull {
+		s.isMergeQueued, s.budget.mergeQueue = true, append(s.budget.mergeQueue, s)
 		return
 	}
 	s.merge = &merge{}
@@ -80,8 +85,22 @@ func (s *Store) continueMerge(estimatedBytes int) {
 		if s.handleError(err) > 0 {
 			s.mergeRetryTime = s.host.Now() + mergeRetryDelay
 		}
+		s.budget.startQueuedMerges()
 		s.startWork()
 	})
+}
+
+// startQueuedMerges follows the end of a merge. Slots that waited for a Tick would bound the merges per second, and ticks
+// become rarer with the number of stores that have work. A slot that Close has freed does wait for one.
+func (b *Budget) startQueuedMerges() {
+	for len(b.mergeQueue) > 0 && b.mergeCount < maxMergeCount {
+		next := b.mergeQueue[0]
+		b.mergeQueue[0], b.mergeQueue, next.isMergeQueued = nil, b.mergeQueue[1:], false
+		if !next.isClosed {
+			next.host.HandleChange() // HasWork may have changed
+			next.startWork()
+		}
+	}
 }
 
 // mergeBuffers continues until an input must be read, or all have ended.
