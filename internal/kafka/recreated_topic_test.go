@@ -285,3 +285,34 @@ func TestKafkaPythonHoldsADeletedTopicAcrossCoordinators(t *testing.T) {
 		requireCode(t, expected, c.sendHeartbeat())
 	}
 }
+
+// Every name counts as reused like this once the catalog has evicted a released name.
+func TestCommitWithoutAMemberPassesForATopicThatIsOlderThanTheFormerMembers(t *testing.T) {
+	for _, hasNewCoordinator := range []bool{false, true} {
+		h := startHarness(t)
+		h.execute(testTopicDeletion)
+		h.createTopic(testTopic, 1, nil)
+		member := h.newConsumer()
+		member.joinWithTestTopic()
+		requireCode(t, nil, member.leave())
+		if member.requireOffset(-1); hasNewCoordinator {
+			h.node.electLeader(1)
+		}
+		requireCode(t, nil, h.commitWithoutMember())
+		tool := h.newConsumer()
+		exchange[*kmsg.ApiVersionsResponse](tool.client, &kmsg.ApiVersionsRequest{})
+		requireCode(t, nil, tool.commit(3))
+	}
+}
+
+func TestLaterMemberDoesNotHideAFormerHolderOfADeletedTopic(t *testing.T) {
+	h := startHarness(t)
+	former, later := h.newConsumer(), h.newConsumer()
+	former.joinWithTestTopic()
+	requireCode(t, nil, former.leave())
+	h.execute(testTopicDeletion)
+	h.createTopic(testTopic, 1, nil)
+	later.joinWithTestTopic()
+	requireCode(t, nil, later.leave())
+	requireCode(t, kerr.UnknownMemberID, h.commitWithoutMember())
+}

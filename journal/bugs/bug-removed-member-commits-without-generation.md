@@ -17,4 +17,8 @@ That also holds under a new coordinator, and after a session timeout, where the 
 The commits of such clients to an empty consumer group are now judged [like a transactional one without a member](bug-transaction-commits-position-of-deleted-topic.md), from stored state alone.
 So for five minutes after the last member has left, a tool without a name cannot set the first offset of a partition whose topic has a reused name. Remembering the client ID and host instead would not survive the coordinator's move.
 
-**Tests.** `TestRemovedMemberCannotCommitItsOldPositionWithoutAGeneration`, `TestRemovedMemberCannotCommitItsOldPositionOnANewConnection`.
+**A regression,** found by a model that had not written that change: after 65 deletions of any topics, every name counts as reused, so valid commits were refused for topics that were never deleted.
+The rule now applies only to a topic that took its name after a former member was last checked. An empty consumer group stores that point in the tagged field that its members had used. A loaded one with members, and one
+with the consumer protocol, lack it, and keep the wider rule.
+
+**Tests.** `TestCommitWithoutAMemberPassesForATopicThatIsOlderThanTheFormerMembers`, `TestLaterMemberDoesNotHideAFormerHolderOfADeletedTopic`, `TestRemovedMemberCannotCommitItsOldPositionWithoutAGeneration`, `TestRemovedMemberCannotCommitItsOldPositionOnANewConnection`.

@@ -126,6 +126,7 @@ func (g *group) putMember(m *member) {
 }
 
 func (g *group) deleteMember(m *member) {
+	g.formerMembers.addMember(m.checkedGroupEnd, g.partition.node.GetLatestClusterTime())
 	m.failWaitingRequests(kerr.UnknownMemberID)
 	delete(g.members, m.id)
 	if m.instanceID != nil {

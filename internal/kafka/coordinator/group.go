@@ -52,6 +52,7 @@ type group struct {
 	// livenessChecks holds start times by Client.ConnectionTime; see checkForCrashedMembers. A new member clears it.
 	livenessChecks map[time.Duration]time.Time
 	classicMembership
+	formerMembers formerMembers
 	// consumers is set while the group uses the consumer protocol. It then has no classic members, and its state is
 	// stateEmpty, stateStable or stateDead.
 	consumers *consumerMembership

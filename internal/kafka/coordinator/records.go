@@ -22,7 +22,7 @@ const (
 	offsetValueVersion = 4
 	groupValueVersion  = 4
 	// logGroupTag is a tagged field, unknown to Kafka, with the log group that an offset refers to, or the lowest
-	// checkedGroupEnd of a consumer group's members.
+	// checkedGroupEnd of a consumer group's members, or of an empty one's formerMembers.
 	logGroupTag = 10_000
 	// unreleasedTopicsTag is a tagged field of a member with its unreleasedTopics, separated by commas.
 	unreleasedTopicsTag = 10_003
@@ -81,6 +81,9 @@ func (g *group) storeState(finish func(code int16)) {
 		if len(m.unreleasedTopics) > 0 {
 			value.Members[len(value.Members)-1].UnknownTags.Set(unreleasedTopicsTag, []byte(strings.Join(m.unreleasedTopics, ",")))
 		}
+	}
+	if len(g.members) == 0 {
+		checkedGroupEnd = cmp.Or(g.formerMembers.minCheckedGroupEnd, checkedGroupEnd)
 	}
 	setLogGroupTag(&value.UnknownTags, checkedGroupEnd)
 	g.writeState(&value, finish)
@@ -173,6 +176,9 @@ func (p *offsetsPartition) replayGroup(record *batch.Record) error {
 	}
 	g.isStored, g.state, g.stateTime = record.Value != nil, stateEmpty, time.UnixMilli(value.CurrentStateTimestamp)
 	g.setStoredState(&value)
+	if g.formerMembers = (formerMembers{unknownCheckedGroupEnd, g.stateTime}); len(value.Members) == 0 {
+		g.formerMembers.minCheckedGroupEnd = cmp.Or(getLogGroupTag(&value.UnknownTags), unknownCheckedGroupEnd)
+	}
 	g.protocolType, g.generation, g.protocol, g.leaderID = value.ProtocolType, value.Generation, "", ""
 	if err := g.replayEpochs(&value.UnknownTags); err != nil || value.Protocol == nil || value.Leader == nil {
 		return err
