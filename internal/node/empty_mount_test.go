@@ -268,6 +268,11 @@ func TestVolumeReturnsWithoutTheGroupThatWasRecoveredMeanwhile(t *testing.T) {
 
 func TestVolumeReturnsAfterAGapWasGivenUpWithoutIt(t *testing.T) {
 	t.Parallel()
+	t.Run("its node is abandoned", func(t *testing.T) { checkReturnAfterAGapWasGivenUp(t, true) })
+	t.Run("its node answers from the mount point", func(t *testing.T) { checkReturnAfterAGapWasGivenUp(t, false) })
+}
+
+func checkReturnAfterAGapWasGivenUp(t *testing.T, isAbandoned bool) {
 	s := newScenario(t)
 	s.cutPower(s.third)
 	s.appendKeys("abandoned")
@@ -280,10 +285,11 @@ func TestVolumeReturnsAfterAGapWasGivenUpWithoutIt(t *testing.T) {
 	s.runFor(10 * time.Second)
 	volume := s.replaceVolume(s.second, memfs.New(11))
 	s.runFor(10 * time.Second)
-	s.cutPower(s.second)
-	s.runFor(5 * time.Second)
-	request := RecoveryRequest{
-		Group: testGroup, KeepsMembership: true, LostRanges: s.findLeader().getGroup().GetGaps(), AbandonedNodes: []ids.Node{s.second.id},
+	request := RecoveryRequest{Group: testGroup, KeepsMembership: true, LostRanges: s.findLeader().getGroup().GetGaps()}
+	if isAbandoned {
+		s.cutPower(s.second)
+		s.runFor(5 * time.Second)
+		request.AbandonedNodes = []ids.Node{s.second.id}
 	}
 	require.NotEmpty(t, request.LostRanges)
 	s.awaitCall(func(done func(error)) { s.findLeader().node.RecoverGroup(request, done) })

@@ -69,5 +69,9 @@ And the first version sent the requirement in a call, after accepting the boot. 
 That retired the volume too, although the repair had only removed its replica, by an ordinary committed change. Such a replica can form no quorum, and is saved aside when it returns, like that of any abandoned node.
 A witness now retires the disk only if it is still a member after the repair, because it would then pass on the records that were given up. `TestVolumeReturnsAfterAGapWasGivenUpWithoutIt` fails without the change.
 
+A model that had not written that change then let the node answer the repair from its empty directory. Nothing was abandoned, so the volume's replica was replaced in the ordinary way, and on its return
+deleted the only copy of the given-up records. Release 0.5.0 does so too. A repair that gives up records now also removes each member on an earlier disk of its node, as if it were abandoned.
+The group then has one voter fewer until the new disk has caught up. The same test has both cases.
+
 A recovery of `metadata` still retires it. The volume was absent from that recovery, and any absent node is set aside whole: it may hold topics and memberships that the recovered catalog has lost.
 `TestVolumeIsRefusedAfterARecoveryWithoutIt` requires that.

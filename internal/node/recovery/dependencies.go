@@ -7,6 +7,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/datadir"
 	"pacelog/internal/node/group"
+	"pacelog/internal/node/peers"
 	"pacelog/internal/node/producers"
 	"pacelog/internal/node/rollback"
 	"pacelog/internal/node/routing"
@@ -45,6 +46,7 @@ type Dependencies struct {
 
 // Peers is implemented by peers.Table.
 type Peers interface {
+	EnsurePeer(id ids.Node) *peers.Peer
 	GetMaxClusterVersions() map[ids.Node]version.Cluster
 	RaiseClusterVersion(target version.Cluster)
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
 	"pacelog/internal/raft"
@@ -32,7 +31,10 @@ func (s *Service) repairGaps(g *group.Group, request Request, done func(error)) 
 		}
 	}
 	giveUpRanges := func() {
-		s.removeMembers(g, request.AbandonedNodes, continueWith(func() {
+		mayHoldLostRanges := func(member raft.Member) bool {
+			return slices.Contains(request.AbandonedNodes, member.Node) || len(request.LostRanges) > 0 && s.isOnEarlierDisk(member)
+		}
+		s.removeMembers(g, mayHoldLostRanges, continueWith(func() {
 			if err := s.checkHungRanges(g, request.LostRanges); err != nil {
 				done(err)
 			} else {
@@ -45,14 +47,23 @@ func (s *Service) repairGaps(g *group.Group, request Request, done func(error)) 
 	}))
 }
 
-// removeMembers commits the removal of the current replicas on nodes. One that returned would otherwise keep, and
-// pass on, records that the others have given up. The leader then adds new learners there, as after a lost disk.
-func (s *Service) removeMembers(g *group.Group, nodes []ids.Node, done func(error)) {
+// isOnEarlierDisk reports that the member's node has answered from another disk. The earlier one may only be unmounted.
+func (s *Service) isOnEarlierDisk(member raft.Member) bool {
+	current := s.Directory.GetIdentity().Incarnation
+	if member.Node != s.Config.ID {
+		current = s.Peers.EnsurePeer(member.Node).Link.Incarnation
+	}
+	return current != 0 && current != member.Incarnation
+}
+
+// removeMembers commits the removal of the current members that isSelected accepts. One that returned would otherwise keep, and
+// pass on, records that the others have given up, or delete them as redundant. The leader then adds new learners there, as after a lost disk.
+func (s *Service) removeMembers(g *group.Group, isSelected func(raft.Member) bool, done func(error)) {
 	members, deadline := g.GetMembership().Members, s.Now()+group.ControlEntryTimeout
 	var err error
 	s.WaitUntil(func() bool {
 		index := slices.IndexFunc(members, func(member raft.Member) bool {
-			return slices.Contains(nodes, member.Node) && !g.GetCommittedMembership().HasRemoved(member.ID)
+			return isSelected(member) && !g.GetCommittedMembership().HasRemoved(member.ID)
 		})
 		switch {
 		case index < 0:

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pacelog/internal/ids"
 	"pacelog/internal/node/componenttest"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/nodeerr"
+	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 )
 
@@ -23,7 +23,7 @@ func TestRemovalOfAMemberSucceedsOnlyOnceItCommits(t *testing.T) {
 		g := f.AddReplica(replica.NewFirstCheckpoint(membership))
 		f.ElectReplica(g)
 		var results []error
-		service.removeMembers(g, []ids.Node{2}, func(err error) { results = append(results, err) })
+		service.removeMembers(g, func(member raft.Member) bool { return member.Node == 2 }, func(err error) { results = append(results, err) })
 		require.Empty(t, results)
 		if isSynced {
 			f.SyncReplica(g)
