@@ -238,12 +238,10 @@ func (x *keyIndex) serveQueries() (isParked bool) {
 			queries, x.useTime = append(x.takeQueries(), query), time.Now()
 		}
 		previousOffset := x.unstable.nextOffset
-		err := x.promoteIfRequired(queries)
-		if err == nil {
-			err = x.catchUp()
-		}
+		x.promoteIfRequired(queries)
+		err := x.catchUp()
 		for _, query := range queries {
-			query.result <- x.answerQuery(query.key, err)
+			query.result <- x.answerQuery(query, err)
 		}
 		if errors.Is(err, errKeyIndexDropped) || errors.Is(err, node.ErrNotLeader) || errors.Is(err, node.ErrUnknownGroup) {
 			return false
@@ -263,14 +261,25 @@ func (x *keyIndex) needsMappedKeys(query *keyQuery) bool {
 	return !query.isOptional || getKeyClass(x.hashKey(query.key)) == mappedKey
 }
 
-// promoteIfRequired ends an optional index's lower limit at its first other query. One that has omitted a key must be built again.
-func (x *keyIndex) promoteIfRequired(queries []*keyQuery) error {
-	if x.offsets.isOptional && slices.ContainsFunc(queries, x.needsMappedKeys) {
-		if x.offsets.isOptional = false; x.offsets.isOnDemand || x.offsets.omittedEnds[mappedKey] > 0 {
-			return errKeyIndexDropped
-		}
+// promoteIfRequired ends an optional index's lower limit at the first query that needs its mapped keys. One that has omitted
+// any starts again in place, because a search could otherwise replace it by another optional one before each retry.
+// Without memory for that, it stays optional.
+func (x *keyIndex) promoteIfRequired(queries []*keyQuery) {
+	k := &x.offsets
+	if !k.isOptional || !slices.ContainsFunc(queries, x.needsMappedKeys) {
+		return
 	}
-	return nil
+	isComplete := !k.isOnDemand && k.omittedEnds[mappedKey] == 0
+	if k.isOnDemand && !x.tryEndOnDemand() {
+		return
+	}
+	if k.isOptional = false; isComplete {
+		return
+	}
+	k.releaseBytes(indexedKeyBytes * k.reservedCount)
+	x.offsets = keyOffsets{server: k.server, share: k.share, entries: map[uint64]keyEntry{}}
+	x.removals, x.nextOffset, x.startTime = removalTimes{}, 0, time.Now()
+	x.resetUnstableKeys()
 }
 
 func (k *keyIndexes) isContended() bool {
@@ -332,11 +341,14 @@ func (x *keyIndex) isPartial(class keyClass) bool {
 	return x.offsets.omittedEnds[class] > x.position.LogStart
 }
 
-func (x *keyIndex) answerQuery(key []byte, readErr error) keyAnswer {
+func (x *keyIndex) answerQuery(query *keyQuery, readErr error) keyAnswer {
 	if readErr != nil {
 		return newKeyRefusal(readErr)
 	}
-	hash, offset := x.hashKey(key), int64(noKeyOffset)
+	if x.offsets.isOptional && x.needsMappedKeys(query) {
+		return newKeyRefusal(errKeyIndexMemory)
+	}
+	hash, offset := x.hashKey(query.key), int64(noKeyOffset)
 	entry, isIndexed := x.offsets.entries[hash]
 	if isIndexed {
 		offset = entry.getOffset()

@@ -312,3 +312,32 @@ func TestLatestRecordNeedsAConfirmedPartitionCountWhileTheMetadataGroupIsDown(t 
 	server.sendGet("/v1/topics/events/latest?key=a").requireError(errUnavailable, "partition count")
 	server.sendGet("/v1/topics/events/latest?key=a&partition=0").requireOK()
 }
+
+// If a lookup dropped that index instead, a concurrent search could create the same one before the lookup's retry.
+func TestFirstAttemptOfALookupCompletesTheIndexOfASearch(t *testing.T) {
+	scripted, server := startScriptedLog(t, Limits{KeyIndexBytes: keyIndexOverheadBytes + 2*onDemandIndexBytes})
+	groups := scripted.GetCatalog().Topics["fleet"].Groups
+	var keys [2][]byte
+	var ownGroups [2]ids.Group
+	for index, key := range []string{"copied", "placed"} {
+		keys[index], ownGroups[index] = []byte(key), groups[mapKey([]byte(key), len(groups))]
+		server.sendPost("/v1/topics/fleet/records?key="+key, "value").requireOK()
+	}
+	findOffset := func(group ids.Group, key []byte, isOptional bool) (response groupResponse) {
+		require.Eventually(t, func() bool {
+			response = server.findKeyOffset(group, key, isOptional)
+			return !errors.Is(response.err, errKeyIndexBehind)
+		}, conditionTimeout, time.Millisecond)
+		return response
+	}
+	for index, group := range ownGroups {
+		require.NoError(t, findOffset(group, keys[1-index], true).err)
+	}
+	response := findOffset(ownGroups[0], keys[0], false)
+	require.NoError(t, response.err)
+	require.Zero(t, response.offset)
+
+	require.ErrorIs(t, findOffset(ownGroups[1], keys[1], false).err, errKeyIndexMemory)
+	require.NoError(t, findOffset(ownGroups[1], keys[0], true).err, "the search keeps its index")
+	require.EqualValues(t, keyIndexOverheadBytes+indexedKeyBytes+onDemandIndexBytes, server.keyIndexes.usedBytes.Load())
+}

@@ -35,6 +35,19 @@ func (k *keyOffsets) reserveOnDemandIndex() bool {
 	return k.isOnDemand
 }
 
+// tryEndOnDemand charges a running on-demand index for its goroutine, which then stays.
+func (x *keyIndex) tryEndOnDemand() bool {
+	if !x.offsets.reserveBytes(keyIndexOverheadBytes-onDemandIndexBytes, false) {
+		return false
+	}
+	indexes := &x.server.keyIndexes
+	indexes.mutex.Lock()
+	defer indexes.mutex.Unlock()
+	indexes.runningOnDemandCount--
+	x.offsets.isOnDemand = false
+	return true
+}
+
 // tryPark ends the goroutine of an on-demand index, unless it has a query.
 func (x *keyIndex) tryPark() bool {
 	indexes := &x.server.keyIndexes

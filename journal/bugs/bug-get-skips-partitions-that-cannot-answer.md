@@ -17,6 +17,7 @@ In the same setup, all 10 keys now get 409, and the absent one 404.
 
 **Mistakes on the way.** At first, misplaced keys had no such margin. Once the indexes were full, one of them failed all searches of its topic with 429.
  A search under a named partitioner asks the other partitioner's partition for a mapped key. Its on-demand index was dropped for that, and built as one again, until the timeout. Runs on real processes showed both.
+A model that had not written the fix then starved lookups with concurrent searches: 7 to 11 of 22 got 503, because each dropped the search's index, and a search built it again before the retry. The index now starts again in place.
 
 **Cost.** A lookup without `partition` gets 503 while the metadata group has no leader. Without `partitioner` too, it gets 503 while any partition has none, and 429 if the misplaced keys of one do not fit.
 The hash has 63 bits instead of 64. The table has the median of 30 lookups in three alternating runs, with 2,000 almost empty partitions, 256 MiB, and three nodes that shared three cores of a loaded host.
@@ -32,5 +33,5 @@ That was not built. `TestLatestRecordUnderANamedPartitionerIsNoValueThatWasRepla
 
 **Limit.** Partitions have no common order. A misplaced record is taken for older if its client's timestamp says so, and is unknown once retention or a purge has removed it: the logs are then those of a history in which the returned value is the latest.
 
-**Tests.** `TestOfflinePartitionHidesNoNewerRecord`, `TestFullIndexOfAnUnrelatedPartitionHidesNoNewerRecord`, `TestFullIndexOfAnUnrelatedPartitionFailsNoLookup`,
+**Tests.** `TestFirstAttemptOfALookupCompletesTheIndexOfASearch`, `TestOfflinePartitionHidesNoNewerRecord`, `TestFullIndexOfAnUnrelatedPartitionHidesNoNewerRecord`, `TestFullIndexOfAnUnrelatedPartitionFailsNoLookup`,
 `TestOnDemandIndexesFindAMisplacedKeyAndReleaseTheirMemory`, `TestLatestRecordNeedsAConfirmedPartitionCountWhileTheMetadataGroupIsDown`.
