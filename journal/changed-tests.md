@@ -328,3 +328,19 @@ A command without a version that arrives late has the bytes of a new one. The ni
 
 Each fails with its fix disabled: the four tests of bypass, visits, detached members and a wiped server, the one of an idle group with a gap, both of the placement's totals, and those of the shortlist,
 of idle replicas' memory (both halves), of the WAL's target and of the first elections. Two reductions of allocations had no test, and now have `TestSmallBufferIsReused` and `TestPlanAllocatesNothingForEachHeldGroup`.
+
+## From 6c2fbbce to 4b27112f
+
+The same model read the changes of the other authors. No limit, timeout or seed was loosened, and no existing test moved behind `-short`.
+
+| Change | Verdict |
+|---|---|
+| `TestCoordinatorKnowsItsLatestRunOfCommits` is now `...RunsOfCommits` | It asserted the bug, that a committed transaction before an abort counts as aborted |
+| `TestNextTransactionOpensOnlyAfterTheCompletionOfTheMarkersIsStored` is removed | With its mechanism, which cost a commit per transaction. Two tests cover the successor, and the process test stays |
+| `TestRepeatedMarkerCoversNoRecordOfTheNextTransaction` tries its commit after the recovery's outcome shows | It must still fail, and there is a third case |
+| `TestNewClientStartsBeforeTheNewerRetriesOfOthers` has four retries instead of two | **A weaker workload,** since a client passes only one with four times its connections. In return, the retries are seconds newer. Its case with one address is an expected failure |
+| Two expected failures became ordinary tests, each beside a new one for what remains | As strict |
+| Moved setups, signatures and an undoable deletion in a lease test | The same assertions |
+
+That model's own changes had no second reader. `TestIsolatedNodeServesAnAppliedMinOffset` now passes the `topic_id`, and requires the refusal without it.
+`TestRemovedMemberCannotCommitItsOldPositionOnANewConnection` now sends ApiVersions as aiokafka does, and also changes the coordinator.
