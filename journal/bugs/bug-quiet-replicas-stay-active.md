@@ -13,7 +13,7 @@ Every tick refills the slots, and small buffers have a pool (`storage/segment/bu
 **Rejected.** A heap of the idle replicas by size would cost every activation, for a selection that is needed once per 6 MiB of appends.
 
 **Left.** 10,000 appends/s of 1 kB to 20,000 partitions work with the default 4 GiB, at one core per node. With 512 MiB, the replicas take 200 MiB that no budget counts. The collector then took 64% of the CPU time, most appends were refused,
-and the resident memory reached 559 MiB, in one run on 7 shared CPUs for three nodes.
+and the resident memory reached 559 MiB, in one run on 7 shared CPUs for three nodes. [The memory now stays within the limit](bug-replicas-outside-memory-budgets.md).
 
 **Test.** `TestReplicasAreIdleAndSyncedWhileTheirBatchesFillTheMemory`.
 
