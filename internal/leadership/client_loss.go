@@ -89,6 +89,8 @@ type clientLossMeter struct {
 	// suspect has the segments since the window's total loss began to exceed the peers'. With little traffic, the window has
 	// too few per bucket to show that most hosts share that loss.
 	suspect ClientSegments
+	// suspectIntervalCount is the age of suspect. While that is less than the window's, it lacks hosts that the window has.
+	suspectIntervalCount int
 	// missBound is the latest ClientSegments.getMissBound.
 	missBound float64
 	// lossIntervalCount is the number of consecutive evaluations that attributed a loss to this node.
@@ -113,14 +115,17 @@ func (m *clientLossMeter) attributeLoss(now time.Duration, peers []PeerOutcome) 
 	}
 	m.missBound = window.getMissBound()
 	totalShare := window.getTotal().getMissShare()
-	if !exceedsPeerLoss(totalShare, peers) {
-		m.suspect = ClientSegments{}
+	if m.suspectIntervalCount++; !exceedsPeerLoss(totalShare, peers) {
+		m.suspect, m.suspectIntervalCount = ClientSegments{}, 0
 	} else if m.suspect.getTotal().sent > maxSuspectSegmentCount {
 		for index, counts := range m.suspect {
-			m.suspect[index] = segmentCounts{counts.sent / 2, counts.retransmitted / 2}
+			m.suspect[index] = segmentCounts{(counts.sent + 1) / 2, counts.retransmitted / 2}
 		}
 	}
-	share := max(window.getCommonMissShare(), min(totalShare, m.suspect.getCommonMissShare()))
+	share := window.getCommonMissShare()
+	if m.suspectIntervalCount >= clientWindowLength {
+		share = max(share, min(totalShare, m.suspect.getCommonMissShare()))
+	}
 	if m.lossIntervalCount++; !exceedsPeerLoss(share, peers) {
 		m.lossIntervalCount = 0
 	}

@@ -97,3 +97,23 @@ func TestClientLossWithLittleTrafficIsAttributedOnlyIfMostHostsShareIt(t *testin
 		require.Zero(t, findUnfitTimeWithin(10*time.Minute, seed, [3]clientPopulation{lossy, lossy, lossy}), "seed %d", seed)
 	}
 }
+
+func TestFewBusyLossyHostsBesideRarelySendingOnesMakeNoNodeUnfit(t *testing.T) {
+	t.Parallel()
+	var monitor Monitor
+	peers := []PeerOutcome{{Link: &LinkMeter{}, HasReport: true, Health: Health{ClientMissBound: 0.001}}}
+	for second := range 120 {
+		var segments ClientSegments
+		for host := range byte(27) {
+			if address := netip.AddrFrom4([4]byte{10, 0, 0, host}); host < 3 {
+				segments.AddSegments(address, 100, int64(20*min(second/31, 1)))
+			} else if second%15 == 0 {
+				segments.AddSegments(address, 1, 0)
+			}
+		}
+		now := time.Hour + time.Duration(second)*time.Second
+		monitor.ObserveClientSegments(now, &segments)
+		_, isUnfit := monitor.JudgeOutcome(now, peers)
+		require.False(t, isUnfit, "second %d", second)
+	}
+}

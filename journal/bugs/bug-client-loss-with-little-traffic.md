@@ -17,6 +17,9 @@ Three monitors with 100 hosts each, 40 seeds of 10 minutes:
 | 20/s, 10 hosts with 50% | 100/s, no loss | 0 | 0 | |
 | 20/s, 5% | The same | 0 | 0 | |
 
+The sums count only once they are as old as the window; the table predates that. Earlier they lacked the hosts that send rarely, so three busy lossy hosts of 27 moved all leaders. A model that had not written the code found that
+(`TestFewBusyLossyHostsBesideRarelySendingOnesMakeNoNodeUnfit`).
+
 **Rejected by reasoning.** A longer window: a peer's earlier, clean minutes would hide a sudden loss on all nodes.
 
 **What remains.**
