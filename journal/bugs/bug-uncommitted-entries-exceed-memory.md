@@ -11,7 +11,10 @@ A leader so holds at most three times the limit and one batch.
 
 **Failed attempts.** With one threshold for all, the groups that committed took the room again, and dozens got nothing in a minute. The first version also moved leaders for `appends failing`, because a waiting group looked like a fault of its replica.
 
-**Cost.** While stalled groups hold about a tenth of the memory limit, large batches of healthy groups take turns with theirs.
+Groups without a working majority then kept all of that room, and healthy groups took no large batch while the fault lasted. A model that had not written the code found that with a stopped node and a hung disk.
+Such groups now stop at the limit itself (`TestGroupsWithoutAWorkingMajorityLeaveRoomForTheLargeBatchesOfOthers`).
+
+**Cost.** While slow groups hold about a tenth of the memory limit, large batches of healthy groups take turns with theirs.
 
 **What remains.** A follower holds the uncommitted entries of several leaders, whose sum has no bound of its own. The verdict of a stuck flush did not appear in any of these runs.
 

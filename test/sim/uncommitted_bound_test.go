@@ -62,3 +62,29 @@ func TestNoGroupStarvesIfClientsSendNoRetries(t *testing.T) {
 		s.requireRecordsInEveryGroup(groups)
 	})
 }
+
+func TestGroupsWithoutAWorkingMajorityLeaveRoomForTheLargeBatchesOfOthers(t *testing.T) {
+	t.Parallel()
+	runScenario(t, 5, 3, func(s *scenario) {
+		s.queueOnSlowLinks(16<<20, 0, 10)
+		s.execute(controller.Command{CreateTopic: &controller.CreateTopic{Name: "large", GroupCount: 600, ReplicaCount: 3}})
+		s.scheduler.RunFor(5 * time.Second)
+		stopped, hung := s.servers[3], s.servers[4]
+		var stalledGroups, healthyGroups []ids.Group
+		for _, id := range s.catalog.Topics["large"].Groups {
+			voters := s.catalog.Groups[id].Voters
+			if isStopped, isHung := slices.Contains(voters, stopped.config.ID), slices.Contains(voters, hung.config.ID); isStopped && isHung {
+				stalledGroups = append(stalledGroups, id)
+			} else if !isStopped && !isHung {
+				healthyGroups = append(healthyGroups, id)
+			}
+		}
+		stopped.kill()
+		s.scheduler.RunFor(3 * time.Second)
+		resumeDisk := hung.suspendDisk()
+		s.runLoad(6*time.Second, appendTimeout, 0, largeValueBytes, stalledGroups...)
+		require.InDelta(t, 1, s.runLoad(time.Second, time.Second, time.Second, largeValueBytes, healthyGroups[:6]...), 0)
+		resumeDisk()
+		stopped.start()
+	})
+}

@@ -5,6 +5,7 @@ import (
 
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
+	"pacelog/internal/raft"
 )
 
 // Decision is the result of CheckBounds.
@@ -36,7 +37,7 @@ func (c *Controller) CheckBounds(g *group.Group, size int) Decision {
 	case needsDisk && c.Disk.IsFull(), g.IsOutOfSpace():
 		return DiskFull
 	case needsDisk && !c.WAL.CanSaveEntries(), c.isAtUncommittedLimit(getState(g)), c.Compactor.IsAtLeaderBound(g),
-		c.isAtFirstAppendLimit(getState(g), size), c.Retention.AwaitsTimeFloor(g):
+		c.isAtFirstAppendLimit(g, size), c.Retention.AwaitsTimeFloor(g):
 		return Overloaded
 	}
 	return Granted
@@ -54,19 +55,28 @@ func (c *Controller) IsLimitingLargeAppends() bool { return c.getExcessBytes() >
 
 // isAtFirstAppendLimit bounds the one append that each group may have beyond Limits.UncommittedBytes. Small appends always
 // fit, and add up to that limit at most. Larger ones stop between 1.5 and 2 times the limit, later for a group that has waited
-// longer, or the group whose commit frees the room would always take it again.
-func (c *Controller) isAtFirstAppendLimit(state *groupState, size int) bool {
-	if !c.IsLimitingLargeAppends() || size <= c.Limits.UncommittedBytes/max(1, c.Health.GetHealth().LeaderCount) {
+// longer, or the group whose commit frees the room would always take it again. A group without a working majority
+// stops at the limit itself, because it would never free that room.
+func (c *Controller) isAtFirstAppendLimit(g *group.Group, size int) bool {
+	if c.uncommittedBytes < c.Limits.UncommittedBytes || size <= c.Limits.UncommittedBytes/max(1, c.Health.GetHealth().LeaderCount) {
 		return false
 	}
-	age := float64(c.Now() - state.progressTime)
+	if !g.GetMembership().HasQuorum(c.canStoreEntries) {
+		return true
+	}
+	age := float64(c.Now() - getState(g).progressTime)
 	return float64(c.getExcessBytes()) >= float64(c.Limits.UncommittedBytes/2)*age/(age+float64(firstAppendHalfAge))
+}
+
+func (c *Controller) canStoreEntries(member raft.Member) bool {
+	p := c.Peers.FindPeer(member.Node)
+	return member.Node == c.Config.ID || p != nil && p.Link.IsAlive && !p.Health.IsFailed
 }
 
 // IsBelowNodeBounds covers the bounds of CheckBounds that need nothing of the replica, which another core has in its cache.
 func (c *Controller) IsBelowNodeBounds(g *group.Group) bool {
 	return !c.Peers.HasDivergedPeer() && !c.Disk.IsFull() && c.WAL.CanSaveEntries() && !c.isAtUncommittedLimit(getState(g)) &&
-		!c.IsLimitingLargeAppends()
+		c.uncommittedBytes < c.Limits.UncommittedBytes
 }
 
 // IsBelowReplicaBounds covers the other bounds of CheckBounds. It requires a leader, whose shard may call it.
