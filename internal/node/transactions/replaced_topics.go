@@ -1,6 +1,7 @@
 package transactions
 
 import (
+	"maps"
 	"slices"
 
 	"pacelog/internal/controller"
@@ -42,8 +43,8 @@ func hasReplacedTopic(catalog *controller.Catalog, t *transaction) bool {
 	// A successor has higher group IDs, so it follows the topic that it has replaced.
 	for _, id := range slices.Sorted(slices.Values(t.groups)) {
 		if catalog.Groups[id] == nil {
-			for name, topic := range topicByName {
-				if topic.PublicationGroup > id && catalog.GetNameReleaseTime(name) >= t.startTime {
+			for _, name := range slices.Sorted(maps.Keys(topicByName)) {
+				if topicByName[name].PublicationGroup > id && catalog.GetNameReleaseTime(name) >= t.startTime {
 					return true
 				}
 			}
