@@ -84,6 +84,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A donor that lost a term start is taken for a fork](bug-donor-with-lost-term-start-taken-for-fork.md)
 - [An abandoned replica displaced the recovered one](bug-empty-recovery-reuses-generation.md)
 - [A damaged compacted copy outranked an intact one](bug-extended-copy-outranks-intact-one.md)
+- [After a recovery, the next transaction's commit revealed an aborted one](bug-fence-commits-aborted-transaction.md)
 - [A recovery of five voters gives up a crashed leader's last append (partly fixed)](bug-five-voter-recovery-gives-up-last-append.md)
 - [Decommissioning and `safe-to-stop` ignored forgotten groups](bug-forgotten-groups-ignored.md)
 - [A fork after skipped entries hides a survivor's segments](bug-fork-after-skipped-entries-hides-segments.md)
@@ -91,11 +92,13 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [The status was healthy while a recovered group still needed its source](bug-healthy-during-the-joint-change-after-a-recovery.md)
 - [An independent recovery fills the gaps of a source without a WAL](bug-independent-recovery-fills-source-without-wal.md)
 - [A recovery that kept discarded batches gave wrong answers](bug-kept-discarded-batches-give-wrong-answers.md)
+- [One later abort hid a committed transaction whose marker was lost](bug-later-abort-hides-commit-with-lost-marker.md)
 - [A recovery lost intact batches with their dictionary](bug-lost-dictionary-hides-intact-batches.md)
 - [A recovery that lost a commit marker hid the transaction's intact records](bug-lost-marker-hides-committed-transaction.md)
 - [After a lost abort marker, the next transaction committed without its intact records](bug-lost-marker-splits-next-transaction.md)
 - [A recovery that lost an undeletion purged the topic](bug-lost-undeletion-purges-topic.md)
 - [A power loss after a move lost old records](bug-moved-directory-not-synced.md)
+- [After a lost marker, a transaction's offsets took the outcome of the next one](bug-offsets-take-the-outcome-of-the-next-transaction.md)
 - [An older donor omits producers after a lost election](bug-older-donor-omits-producers-after-lost-election.md)
 - [Term 65,536 counts as a recovery](bug-ordinary-term-counts-as-recovery.md)
 - [A recovery's plan called expired offsets lost](bug-plan-names-expired-offsets.md)
@@ -118,6 +121,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A recovery took a read error for absence](bug-recovery-takes-read-error-for-absence.md)
 - [A group without any copy could not be recovered](bug-recovery-without-copy.md)
 - [A node that reopened found its own port in use](bug-reopened-node-finds-its-port-in-use.md)
+- [A repeated marker covered the records of the next transaction](bug-repeated-marker-covers-next-transaction.md)
 - [A voter that had missed a membership change never voted](bug-returning-voter-never-votes.md)
 - [A restored snapshot on a full disk was accepted after 128 restarts](bug-rollback-accepted-after-128-restarts.md)
 - [A recovery dropped an intact entry before a skipped term](bug-salvage-drops-entry-before-skipped-term.md)
@@ -179,6 +183,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [`user import` makes logins of headers with short labels](bug-import-short-password-labels.md)
 - [`user import` made user names of passwords](bug-import-swapped-columns.md)
 - [New tokens were refused after the rotation of a key without an ID](bug-key-without-id-is-not-reloaded.md)
+- [The login lease locked users out after a deletion, and missed tails and replaced leaders](bug-login-lease-gaps.md)
 - [An outdated catalog took the next generation, and admitted a revoked user](bug-outdated-catalog-takes-next-generation.md)
 - [A cut-off or resuming node gives a valid user a final denial](bug-outdated-node-denies-valid-user.md)
 - [Rotating one's own password locked the operator out](bug-own-password-rotation-locks-out.md)
@@ -354,6 +359,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A node at its memory limit fails the proxy's check](bug-health-probe-refused-at-limit.md)
 - [One late heartbeat response left a partition without a consumer](bug-heartbeat-timeout-loses-assignment.md)
 - [An isolated leader discarded `acks=0` input uncounted](bug-isolation-discards-unacknowledged-input.md)
+- [One transaction over many partitions stalled other topics](bug-joins-of-wide-transaction-are-unbounded.md)
 - [kafka-go with a long wait rereads a compacted partition](bug-kafka-go-rewind.md)
 - [kafka-python's commit hangs after its coordinator has stopped (open)](bug-kafka-python-commit-after-coordinator-crash.md)
 - [kafka-python skipped records of a recreated topic](bug-kafka-python-keeps-position-in-rejoin.md)
@@ -361,8 +367,8 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A KafkaJS rack consumer stalls when a new leader crashes](bug-kafkajs-prefers-dead-leader.md)
 - [librdkafka's admin client fails after a coordinator moves (partly open)](bug-librdkafka-admin-coordinator-move.md)
 - [A running librdkafka consumer reads nothing from a recreated topic (open)](bug-librdkafka-consumer-stalls-in-recreated-topic.md)
+- [librdkafka hangs while it sends offsets after a rolling restart (open)](bug-librdkafka-hangs-in-send-offsets.md)
 - [librdkafka stops after OffsetFetch reaches a former coordinator](bug-librdkafka-offset-fetch.md)
-- [librdkafka's `send_offsets_to_transaction` hangs after a rolling restart (open)](bug-librdkafka-send-offsets-hangs.md)
 - [A full consumer group reused its check for crashed members (partly open)](bug-liveness-check-reused-after-crash.md)
 - [Loaded offsets exceeded the memory limit](bug-loaded-offsets-exceed-memory.md)
 - [A coordinator that starts alone with a wrong clock deletes consumer offsets](bug-lone-coordinator-expires-offsets.md)
@@ -448,6 +454,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A leader with a hung read never compacted while its followers had one too](bug-leader-with-hung-read-never-compacts.md)
 - [One wrong clock at startup deleted a single replica's new records](bug-lone-clock-deletes-records.md)
 - [Batches with many headers exceeded the memory limit](bug-many-headers-exceed-memory-limit.md)
+- [A passing misread after a power loss deleted a synced segment](bug-misread-slot-deletes-new-segment.md)
 - [The flush was deferred at a quarter of the disk's bandwidth](bug-needless-deferral.md)
 - [A disk fault that passed destroyed intact data](bug-passing-disk-fault-destroys-data.md)
 - [Retried transfers of a hung producer file stalled the reads of other topics](bug-producer-transfer-rereads-hung-page.md)
@@ -497,6 +504,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A node without a replica judged HTTP appends by its old catalog](bug-forwarding-node-applies-old-settings.md)
 - [`get` misses an acknowledged commit, and appends behind an open transaction](bug-get-misses-acknowledged-records.md)
 - [`get` ignores partitions that the key's hash does not select](bug-get-misses-keys-in-other-partitions.md)
+- [`get` returned a replaced value if it did not ask a partition](bug-get-skips-partitions-that-cannot-answer.md)
 - [HTTP reads failed after a half-close](bug-half-closed-http-read-refused.md)
 - [An HTTP reader continues at its old offset in a recreated topic](bug-http-cursor-in-recreated-topic.md)
 - [HTTP requests that only wait block other topics' clients](bug-idle-requests-fill-budgets.md)
@@ -579,16 +587,20 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A broken link hides a leader until the upgrade from 0.2.0 is finalized](bug-broken-link-before-finalization.md)
 - [Catch-up exceeded its cap on a slow link](bug-catch-up-exceeds-cap.md)
 - [Catch-up on slow disks pushes the p99 past 50 ms](bug-catch-up-misses-latency-target.md)
+- [Packet loss toward producers moved no leader with little traffic, or behind a proxy](bug-client-loss-with-little-traffic.md)
 - [An idle node discarded a Produce request that it had not delayed](bug-client-pause-counts-as-server-delay.md)
 - [One slow write changed leaders](bug-common-disk-stall.md)
 - [The collector ran continuously after a burst](bug-continuous-collection.md)
 - [The start of a deferred flush stalled the WAL](bug-deferral-start-stalls-wal.md)
 - [A returning node crashed near the end of its catch-up](bug-early-flush-indexes-past-its-replicas.md)
 - [Load caused elections, and repeated them](bug-elections-under-load.md)
+- [Leaders moved for an overload that had ended](bug-ended-overload-moves-leaders.md)
+- [An expired append got no answer, and its connection hung](bug-expired-append-gets-no-answer.md)
 - [Nodes whose disks failed together exchanged their leaderships](bug-failed-nodes-exchange-leadership.md)
 - [A follower is in step with a leader that has not committed yet](bug-follower-in-step-with-new-leader.md)
 - [A follower that missed a transfer serves old reads](bug-follower-of-former-leader.md)
 - [A range without a source blocked all later backfill](bug-gap-without-source-blocks-backfill.md)
+- [Noise on a saturated host moved a group to an idle peer](bug-host-noise-moves-groups-to-idle-peer.md)
 - [An idle node does not notice that it was paused](bug-idle-node-misses-pause.md)
 - [Fast producers of large batches took a node past its memory limit](bug-large-batches-exceed-memory.md)
 - [A catch-up of large batches from slow disks stalled for minutes](bug-large-batches-stall-catch-up-from-slow-disk.md)
@@ -596,6 +608,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A leader's message without a sender crashed a follower](bug-leader-message-without-sender.md)
 - [Followers kept a leader that had stepped down](bug-lost-resignation-blocks-elections.md)
 - [Some memory is outside the budgets](bug-memory-outside-budgets.md)
+- [A new client waited behind the retries of others on a starved leader](bug-new-client-waits-behind-retries.md)
 - [An overloaded leader ignored the one-minute rule](bug-overloaded-leader-ignores-the-minute.md)
 - [A partition got no acknowledgement for over 20 s while others were served](bug-partition-starves-under-large-batches.md)
 - [A stalling leader stayed for 30 s if its peers had missed the target before](bug-past-misses-keep-a-stalling-leader.md)
@@ -606,10 +619,13 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A recovered panic left the node running without its loop](bug-recovered-panic-stops-the-loop.md)
 - [A failed transfer was repeated every second](bug-repeated-failed-transfer.md)
 - [A replay's responses grew until they filled the link](bug-replay-queue-becomes-baseline.md)
+- [Many replicas took a node past its memory limit](bug-replicas-outside-memory-budgets.md)
+- [Replicas stayed active while they waited for a merge of evicted producers](bug-replicas-wait-actively-for-producer-merges.md)
 - [A resumed follower is in step by old messages](bug-resumed-follower-in-step.md)
 - [A returning node stayed unready until the load ended](bug-returning-node-stays-unready-under-load.md)
 - [A burst from many producers drains slowly (open)](bug-slow-drain-after-burst.md)
 - [Partitions with recent appends were the last to elect a leader](bug-slow-failover-of-busy-partitions.md)
+- [A slow node won elections against a node that had only restarted](bug-slow-node-wins-against-restarted-one.md)
 - [Slow reads changed leaders many times a minute](bug-slow-reads-flap-leaders.md)
 - [Small entries kept whole network frames in memory](bug-small-entries-retain-frames.md)
 - [A moving sole replica depends on two nodes for a minute (open)](bug-sole-replica-moves-for-a-minute.md)
@@ -618,5 +634,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A leader stayed while its appends failed](bug-stepdown-needs-a-known-cause.md)
 - [Terms can overflow Kafka's leader epoch](bug-term-overflow.md)
 - [Balancing hands groups to a node that reaches no majority](bug-transfer-to-node-without-quorum.md)
+- [Uncommitted entries of many groups exceeded the memory limit](bug-uncommitted-entries-exceed-memory.md)
 - [Producer files bypassed the catch-up cap](bug-unpaced-producer-files.md)
+- [Each append waited for visits of all active replicas](bug-visit-of-many-replicas-blocks-loop.md)
 - [A wiped node left thousands of idle partitions without a leader](bug-wiped-node-stalls-idle-partitions.md)
