@@ -35,7 +35,17 @@ func (c *Catalog) GetNameReleaseTime(name string) int64 {
 // GetReleasedTerm returns a term that no deleted topic of that name has exceeded, or 0. The groups of a successor start
 // above it: a Kafka client ignores a lower leader epoch, and detects from a higher one that its position is past the log's end.
 func (c *Catalog) GetReleasedTerm(name string) uint64 {
-	return uint64(c.getReleaseValue(releasedTermPrefix, name))
+	return max(uint64(c.getReleaseValue(releasedTermPrefix, name)), c.getForgottenTerm(name))
+}
+
+// getForgottenTerm returns a term above those of a TransactionsTopic that a recovery of the metadata group may have forgotten
+// before the current one was created, or 0. Serials derive from terms, and data groups still ask for the forgotten ones.
+func (c *Catalog) getForgottenTerm(name string) uint64 {
+	topic, firstID := c.Topics[name], c.getFirstGroupID(0)
+	if name != TransactionsTopic || topic == nil || len(topic.Groups) == 0 || topic.Groups[0] < firstID {
+		return 0
+	}
+	return raft.GetFirstTerm(uint64(topic.Groups[0]-firstID) >> generationShift)
 }
 
 func (c *Catalog) getReleaseValue(prefix, name string) int64 {
