@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pacelog/internal/expectedtest"
+	"pacelog/internal/ids"
+	"pacelog/internal/node/group"
+	"pacelog/internal/raft"
 )
 
 // checkErasureAcrossLeaderChanges replaces a value while the only live follower's clock is ahead by clockOffset, and
@@ -149,4 +152,42 @@ func TestRestartsOfAllNodesDoNotShortenTheRetentionOfAFutureAppendTime(t *testin
 	require.LessOrEqual(t, s.leader.getGroup().GetState().LogStart, offset)
 	s.runFor(maxDelay)
 	require.Greater(t, s.leader.getGroup().GetState().LogStart, offset)
+}
+
+// The last recoveries know nothing of the first two, so the group gets the generation of the saved ages again.
+func TestRecoveryThatRepeatsAGenerationGivesNoAgeToNewRecords(t *testing.T) {
+	t.Parallel()
+	const retention = time.Minute
+	s := newSoleNode(t)
+	getGroup := func() *group.Group { return s.groups.FindGroup(dataGroup) }
+	s.awaitCall(func(done func(error)) {
+		s.Execute(newSettingCommand("events", "retention.ms", fmt.Sprint(retention.Milliseconds())), time.Minute, done)
+	})
+	s.appendValues("stored")
+	s.syncSegments()
+	for range 2 {
+		s.awaitCall(func(done func(error)) {
+			s.RecoverGroup(RecoveryRequest{Group: dataGroup, KnownTerm: getGroup().GetTerm()}, done)
+		})
+		s.scheduler.RunFor(time.Second)
+	}
+	generation := raft.GetGeneration(getGroup().GetTerm())
+	s.processLoop.SetWallOffset(retention / 2)
+	s.scheduler.RunFor(time.Second)
+	s.appendValues("lost")
+	s.processLoop.SetWallOffset(0)
+	s.scheduler.RunFor(retention / 3)
+
+	directory := s.directory.GetIncarnationDirectory(s.directory.GetIncarnation()) + "/wal"
+	s.cutPower()
+	removeFiles(t, s.files, directory)
+	require.NoError(t, s.files.SyncDirectory(directory))
+	s.startProcess()
+	s.recoverFromQuarantine(ids.MetadataGroup, dataGroup)
+	require.Equal(t, generation, raft.GetGeneration(getGroup().GetTerm()))
+	offset := getGroup().GetState().NextOffset
+	require.EqualValues(t, 1, offset)
+	s.appendValues("new")
+	s.scheduler.RunFor(retention - time.Second)
+	require.LessOrEqual(t, getGroup().GetState().LogStart, offset)
 }

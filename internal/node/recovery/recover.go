@@ -250,6 +250,9 @@ func (s *Service) adoptQuarantined(
 		if err == nil { // each suspended range is a confirmed loss, or in the quarantined WAL
 			err = store.DropSuspendedRanges()
 		}
+		if err == nil { // their generation can be from a recovery that is lost with the WAL, and equal the next one
+			err = store.RemoveLogEndAges()
+		}
 		if err = errors.Join(err, store.Close()); err != nil {
 			return
 		}
