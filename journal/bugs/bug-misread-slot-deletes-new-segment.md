@@ -13,4 +13,9 @@ After the power loss the first slot was empty again. With the second unreadable,
 
 **Cost.** No further write, and earlier releases read such a file as before. The unsynced files that an earlier release has left are deleted once the replica is in step, instead of at the start.
 
-**Test.** `TestPassingFaultOfOneSlotDestroysNoSegment`
+**Confirmation.** The fix changes that seed's schedule, so another model enabled it only from the failing start on. The trace was then the same up to the violation.
+The start kept `0000000006.seg`, which it had deleted before, and the next one read its offsets 184 to 204. The log had named another file, whose misread passed.
+
+**Regression.** The marker passed a kept file. If that really had no sync, the start after a power loss reported damage. The file now holds the marker back until it is deleted.
+
+**Tests.** `TestPassingFaultOfOneSlotDestroysNoSegment`, `TestUnsyncedSegmentWithAnUnreadSlotCountsAsNoDamage`

@@ -163,14 +163,15 @@ func (l *storeLoader) loadSegment(id int64) error {
 	file := l.files[id]
 	isSkipped := l.options.SkipsUnreadableFiles && vfs.IsMediaError(err) && l.hasBadSector(id)
 	// An unread slot beside an empty one may hold the first sync, whose confirmation a power loss has removed.
-	isUnsynced := err == nil && loaded.isEmpty() && loaded.isCompared && file == nil && id >= l.marker.syncedEndID
+	mayBeUnsynced := err == nil && loaded.isEmpty() && file == nil && id >= l.marker.syncedEndID
+	isUnsynced := mayBeUnsynced && loaded.isCompared
 	if !isUnsynced && (err != nil || !loaded.isCompared || len(invalid) > 0) {
 		l.doubtfulIDs = append(l.doubtfulIDs, id)
 	}
 	if isSkipped || isOverwritten && file == nil {
 		l.lastDamage = Damage{Path: l.getPath(id, segmentSuffix)}
 		l.damageCount++
-	} else if errors.Is(err, vfs.ErrDamaged) && file == nil {
+	} else if errors.Is(err, vfs.ErrDamaged) && file == nil || mayBeUnsynced && !isUnsynced {
 		l.unsyncedIDs = append(l.unsyncedIDs, id) // or the marker would pass it, and the next Open report damage
 	}
 	if isUnsynced {

@@ -260,3 +260,26 @@ func TestSkippedFileWithOneTornSlotIsReloaded(t *testing.T) {
 	reloadFiles(t, store)
 	requireContent(t, store, log)
 }
+
+// The file that a killed process never synced is kept for its unread slot, and a later power loss empties it.
+func TestUnsyncedSegmentWithAnUnreadSlotCountsAsNoDamage(t *testing.T) {
+	for seed := range uint64(20) {
+		fs, log := memfs.New(seed), generateLog(1, 3)
+		_, err := openStore(t, fs).Write(smallOptions.EncodeBlocks(log.Batches, true))
+		require.NoError(t, err)
+		fs.SetReadHook(func(path string, offset int64, data []byte) {
+			if strings.HasSuffix(path, ".seg") && offset == 0 && len(data) >= 2*vfs.Alignment {
+				clear(data[vfs.Alignment : 2*vfs.Alignment])
+			}
+		})
+		options := smallOptions
+		options.AllowsMarker = func() bool { return true }
+		store, _, err := segment.Open(fs, directory, options)
+		require.NoError(t, err)
+		endFaults(fs)
+		writeAndSync(t, store, log.Batches)
+		require.NoError(t, fs.SyncDirectory(directory))
+		fs.PowerCycle()
+		require.Zero(t, openStore(t, fs).GetCoverage().DamageCount, "seed %d", seed)
+	}
+}
