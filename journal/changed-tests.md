@@ -344,3 +344,11 @@ The same model read the changes of the other authors. No limit, timeout or seed 
 
 That model's own changes had no second reader. `TestIsolatedNodeServesAnAppliedMinOffset` now passes the `topic_id`, and requires the refusal without it.
 `TestRemovedMemberCannotCommitItsOldPositionOnANewConnection` now sends ApiVersions as aiokafka does, and also changes the coordinator.
+
+A model that wrote none of them then read those two and the start queue's test, and ran each with parts of its fix disabled.
+
+| Test | Verdict |
+|---|---|
+| `TestIsolatedNodeServesAnAppliedMinOffset` | Accepted. The old request, without `topic_id`, is still refused: it needs opposite answers in two histories that the node cannot tell apart. The test fails both if the ID is ignored and if no read is confirmed |
+| `TestRemovedMemberCannotCommitItsOldPositionOnANewConnection` | Accepted. It fails without the trait, and if the trait applies to all clients. The old client, which sent no ApiVersions, can still commit, but aiokafka 0.15.0 sends one on every connection |
+| `TestNewClientStartsBeforeTheNewerRetriesOfOthers` | **Not as strict.** The old workload fails now: a new client does not pass one with two or three connections. The test follows that deliberate change of an unreleased rule, and fails both without the priority and with the old limit of 250 ms. A ratio of 2 passes it too, but has not been measured under load |
