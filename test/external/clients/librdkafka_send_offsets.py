@@ -12,10 +12,10 @@ producers = [Producer({"bootstrap.servers": brokers, "transactional.id": f"id-{i
 consumers = [Consumer({"group.id": f"group-{index}", "log_level": 0}) for index in range(6)]
 for producer in producers:
     producer.init_transactions(60)
-call_start_times = {}  # by producer index
+call_start_times: dict[int, float] = {}  # by producer index
 
 
-def run_transaction(index):
+def run_transaction(index: int) -> None:
     producers[index].begin_transaction()
     try:
         for consumer in consumers:
