@@ -41,7 +41,7 @@ func TestDisplacedRecordWithoutRoomForItsOriginIsAppended(t *testing.T) {
 
 // sendIdempotent appends one batch with a fixed timestamp to t:0, as its producer would in each attempt.
 func sendIdempotent(c *testcluster.Cluster, producerID int64, sequence uint32, value string) {
-	data := batch.Build([]batch.Record{{Value: []byte(value), Timestamp: 1}})
+	data := batch.Build([]batch.Record{{Key: []byte("key"), Value: []byte(value), Timestamp: 1}})
 	binary.BigEndian.PutUint64(data[43:], uint64(producerID))
 	binary.BigEndian.PutUint16(data[51:], 0)
 	binary.BigEndian.PutUint32(data[53:], sequence)
@@ -84,6 +84,25 @@ func TestDisplacedBatchThatItsProducerHasSentAgainIsSkipped(t *testing.T) {
 	require.Equal(t, "first\nreused sequence\nresent\nlost\n", c.MustRun("", "consume", "t"))
 }
 
+func TestResentValueStaysTheLatestAfterAnOlderDisplacedOneIsAppended(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.MustRun("", "topic", "create", "t", "--policy", "compact")
+	c.MustRun("first\n", "produce", "t", "--key", "key")
+	producerID, _, err := c.NewKafkaClient().ProducerID(t.Context())
+	require.NoError(t, err)
+	c.RequireEqualReplicas()
+	directory := recoverWithoutAppends(t, c, func() {
+		c.MustRun("older\n", "produce", "t", "--key", "key")
+		sendIdempotent(c, producerID, 0, "newer")
+	})
+	sendIdempotent(c, producerID, 0, "newer")
+	for _, expectedCount := range []int{2, 0} {
+		requireAppendedCount(t, c, expectedCount, directory, "--group-id", "2", "--replace-values")
+		require.Equal(t, "first\nnewer\nolder\nnewer\n", c.MustRun("", "consume", "t"))
+	}
+}
+
 func TestDisplacedAppendThatItsNamedProducerHasSentAgainIsSkipped(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
@@ -97,8 +116,14 @@ func TestDisplacedAppendThatItsNamedProducerHasSentAgainIsSkipped(t *testing.T) 
 	sendNamed(c, "p", 0, "resent")
 	sendNamed(c, "p", 2, "equal")
 	sendNamed(c, "q", 1, "equal")
-	requireAppendedCount(t, c, 1, directory, "--group-id", "2")
-	require.Equal(t, "first\nresent\nequal\nequal\nequal\n", c.MustRun("", "consume", "t"))
+	c.MustRun("", "group", "append-displaced", "t:0", directory, "--group-id", "2")
+	output := c.MustRun("", "consume", "t")
+	require.Equal(t, 3, strings.Count(output, "equal"))
+	var err error
+	if strings.Count(output, "resent") > 1 {
+		err = errors.New("the retry is duplicated")
+	}
+	expectedtest.RequireFailure(t, err, "is duplicated")
 }
 
 // The log and the directory are the same if the producer has sent two equal records, of which the recovery has lost the first.
@@ -137,9 +162,13 @@ func TestDisplacedTransactionIsAppendedOnlyIfItHasCommitted(t *testing.T) {
 		runTransaction(t, client, kgo.TryCommit, "k=committed")
 		writeTransaction(t, client, "k=open")
 	})
-	requireAppendedCount(t, c, 2, directory, "--group-id", "2")
-	requireAppendedCount(t, c, 0, directory, "--group-id", "2")
-	require.Equal(t, "first\nplain\ncommitted\n", c.MustRun("", "consume", "t"))
+	c.MustRun("", "group", "append-displaced", "t:0", directory, "--group-id", "2")
+	var err error
+	if output := c.MustRun("", "consume", "t"); output != "first\nplain\ncommitted\n" {
+		require.Equal(t, "first\nplain\n", output)
+		err = errors.New("the committed record is omitted")
+	}
+	expectedtest.RequireFailure(t, err, "is omitted")
 }
 
 // sendNamed appends value to t:0 over HTTP.

@@ -11,7 +11,6 @@ import (
 
 // An idempotent Kafka producer resends a batch that has got no acknowledgement, with the same sequence. The displaced batch
 // is then redundant. Equal content under an equal sequence proves that, without any inference about who has led the group.
-// Each append of a named HTTP producer counts as a producer of its own, by its batch.Batch.SetNamedAppendID.
 
 // batchSequence names a batch of an idempotent producer.
 type batchSequence struct {
@@ -59,9 +58,7 @@ func newResends() *resends {
 	return &resends{map[sentBatch]batchPosition{}, map[batchSequence]bool{}, map[int64]batchSequence{}, math.MaxInt32, map[batchSequence][]filteredBatch{}}
 }
 
-func isIdempotent(data batch.Batch) bool {
-	return data.GetProducerID() >= 0 && !data.IsTransactional() || data.HasNamedAppendID()
-}
+func isIdempotent(data batch.Batch) bool { return data.GetProducerID() >= 0 && !data.IsTransactional() }
 
 func getBatchSequence(data batch.Batch) batchSequence {
 	return batchSequence{data.GetProducerID(), data.GetProducerEpoch(), data.GetBaseSequence()}
@@ -71,11 +68,11 @@ func getBatchPosition(data batch.Batch) batchPosition {
 	return batchPosition{term: data.GetLeaderEpoch(), offset: data.GetBaseOffset()}
 }
 
-// visitSentRecords leaves out the base offset and the timestamps that the server may have assigned.
+// visitSentRecords leaves out the base offset and the timestamps that the server has assigned.
 func visitSentRecords(data batch.Batch, visit func(batch.Record) bool) error {
 	return data.VisitRecords(func(record *batch.Record) bool {
 		content := *record
-		if content.Offset -= data.GetBaseOffset(); data.HasLogAppendTime() || data.HasNamedAppendID() {
+		if content.Offset -= data.GetBaseOffset(); data.HasLogAppendTime() {
 			content.Timestamp = 0
 		}
 		return visit(content)
@@ -161,13 +158,12 @@ func (r *resends) findResend(data batch.Batch) (last batchPosition, isFound bool
 	return last, isFound && last != getBatchPosition(data)
 }
 
-// loadResends reads the displaced batches with their commit markers, and the log from their first term on.
+// loadResends reads the displaced batches, and the log from their first term on.
 func (a *displacedAppender) loadResends(visitBatches func(func(batch.Batch) error) error) error {
-	a.resends, a.commits = newResends(), displacedCommits{}
+	a.resends = newResends()
 	_ = visitBatches(func(data batch.Batch) error { // the second pass reports unreadable data
 		if data.GetNextOffset() > a.fromOffset {
 			a.resends.addDisplacedBatch(data)
-			a.commits.addBatch(data)
 		}
 		return nil
 	})

@@ -34,7 +34,7 @@ type displacedAppendResult struct {
 	AppendedCount int `json:"appended_count"`
 	// SkippedCount records were at their offsets in the log, or their producer or an earlier run had appended them again.
 	SkippedCount int `json:"skipped_count"`
-	// TransactionalCount records were omitted, because their transactions may be aborted.
+	// TransactionalCount records were omitted, because their transactions may be aborted or incomplete.
 	TransactionalCount int `json:"transactional_count,omitempty"`
 }
 
@@ -49,7 +49,6 @@ type displacedAppender struct {
 	mayHaveRemovedRecords bool
 
 	resends *resends
-	commits displacedCommits
 
 	page      *api.RecordPage // the latest, from pageStart
 	pageStart int64
@@ -73,7 +72,7 @@ A record that the log holds at its original offset is skipped, and so is one tha
 appended before, so it can be repeated, interrupted, and run for each node's directory as the same user.
 Some records may never have been acknowledged. Those that an idempotent Kafka producer has sent again are skipped,
 but the retries of other producers cannot be recognized; see 'group print-displaced'.
-The records of a Kafka transaction are omitted and counted, unless the directory also shows its commit.
+The records of Kafka transactions are omitted and counted, because they may be aborted or incomplete.
 GROUP is TOPIC:NUMBER. ` + displacedDirectoryHelp,
 		Example: "  pacelog group append-displaced telemetry:17 /var/lib/pacelog/displaced/19-0-export",
 	}, func(s *session, arguments []string) error {
@@ -140,7 +139,7 @@ func (a *displacedAppender) appendBatch(data batch.Batch) error {
 	if data.GetNextOffset() <= a.fromOffset {
 		return nil
 	}
-	if data.IsTransactional() && !a.commits.coversBatch(data) {
+	if data.IsTransactional() {
 		if !data.IsControl() {
 			a.result.TransactionalCount += data.GetRecordCount()
 		}
@@ -162,13 +161,7 @@ func (a *displacedAppender) appendBatch(data batch.Batch) error {
 		return fmt.Errorf("decode the batch at offset %d: %w", data.GetBaseOffset(), err)
 	}
 	if resend, isFound := a.resends.findResend(data); isFound {
-		a.result.SkippedCount += len(records)
-		for _, record := range records {
-			if resend.isInLog {
-				a.noteOffset(record.Key, resend.offset+record.Offset-data.GetBaseOffset())
-			}
-		}
-		return nil
+		return a.skipResend(data, records, resend)
 	}
 	isInLog, err := a.isInLog(records)
 	if err != nil || isInLog {
@@ -182,6 +175,24 @@ func (a *displacedAppender) appendBatch(data batch.Batch) error {
 		a.addOrigin(&record, data)
 		if err := a.appendRecord(record); err != nil {
 			return fmt.Errorf("append the record from offset %d: %w", record.Offset, err)
+		}
+	}
+	return nil
+}
+
+// skipResend appends only those records of data whose resent copy precedes an older value of their key, which would replace it.
+func (a *displacedAppender) skipResend(data batch.Batch, records []api.Record, resend batchPosition) error {
+	for _, record := range records {
+		offset := resend.offset + record.Offset - data.GetBaseOffset()
+		if resend.isInLog && offset < a.latestOffsets[string(record.Key)] {
+			a.addOrigin(&record, data)
+			if err := a.appendRecord(record); err != nil {
+				return fmt.Errorf("append the record from offset %d: %w", record.Offset, err)
+			}
+			continue
+		}
+		if a.result.SkippedCount++; resend.isInLog {
+			a.noteOffset(record.Key, offset)
 		}
 	}
 	return nil

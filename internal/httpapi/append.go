@@ -3,7 +3,6 @@ package httpapi
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -19,7 +18,6 @@ import (
 	"pacelog/internal/controller"
 	"pacelog/internal/memory"
 	"pacelog/internal/replica"
-	"pacelog/internal/version"
 )
 
 // noTimestamp marks a record whose timestamp the server assigns.
@@ -112,9 +110,6 @@ func (s *Server) appendRecords(ctx context.Context, o *routedOperation) (*append
 	if failure != nil {
 		failure.dependsOnCatalog = true
 		return s.findStoredAttempt(ctx, o, target, failure)
-	}
-	if p := o.producer; p != nil && s.node.GetCatalog().ClusterVersion >= version.Cluster6 {
-		built.SetNamedAppendID(hashNamedAppend(o.owner, p))
 	}
 	response, failure := s.runGroupRequest(ctx, o, groupRequest{kind: appendKind, batch: built, offset: now}, target)
 	return &appendResponse{target.index, response.offset, len(o.records), response.isDuplicate}, failure
@@ -238,15 +233,6 @@ func computeFingerprint(records []batch.Record) uint64 {
 		}
 	}
 	return hash
-}
-
-// hashNamedAppend is equal for all attempts of an append, so that the log shows a retry even after a recovery.
-func hashNamedAppend(owner uint64, producer *replica.NamedProducer) uint64 {
-	var numbers [32]byte
-	for index, number := range [...]uint64{owner, uint64(producer.Epoch), uint64(producer.Sequence), producer.Fingerprint} {
-		binary.LittleEndian.PutUint64(numbers[8*index:], number)
-	}
-	return xxh3.HashStringSeed(producer.Name, xxh3.Hash(numbers[:]))
 }
 
 func buildBatch(topic *controller.Topic, config *controller.TopicConfig, records []batch.Record, now int64) (batch.Batch, *apiError) {

@@ -9,8 +9,7 @@
 | The command ran for ever beside an open transaction | It compared offsets with committed reads, which made no progress there | It reads uncommitted records |
 | A batch that its producer had resent was appended again | It looked only at the original offset | It first reads the log from the batch's term on, and skips a batch whose Kafka producer, epoch, sequence and content are there, or later in the directory |
 | A resent batch was appended again once compaction had removed some of its records, so an old value could replace a newer one (found by another such model) | It compared one hash of all records | It also accepts a batch with that sequence and offset count whose remaining records are equal at their offset deltas |
-| The retry of a named HTTP producer was appended again | Its name is in the WAL, but not in its batches | From cluster version 6, the batch's producer ID is a negative hash of the owner, name, epoch, sequence and content (`batch/named_append.go`), which Kafka's clients take for none. The command compares it like a Kafka sequence |
-| The records of committed transactions were omitted | The command did not read the markers | A commit marker in the directory vouches for its producer's batches of the same term (`cli/displaced_commits.go`). One of an earlier term may be a replaced batch of an aborted transaction, and is still omitted and counted, like those whose marker is elsewhere |
+| A resent value was skipped although the command had just appended an older one of its key (found by another such model) | The skip ignored the key's order | Such a record is appended again |
 | A record within 65 bytes of 4 MiB could not be appended | The header `pacelog-origin` made it too large for any topic | That record goes without the header. Its named producer still depends on it |
 | A record that an application had republished with that header was skipped | The header alone marked a copy | The command's copies have no Kafka producer, so a batch with one is an original |
 
@@ -18,6 +17,15 @@
 Comparing sequences without the content: franz-go reuses the sequence of a failed batch.
 
 Asking the partition for a named producer's sequences: it knows only the last five, and a recovery may have forgotten them.
+
+**Open after a failed attempt.** Both were built and undone, because a model that had not written them found worse bugs.
+
+| Bug | Attempt | Why it was undone |
+|---|---|---|
+| The retry of a named HTTP producer is appended again, because its name is in the WAL but not in its batches | a5dea6b4: the batch's producer ID is a negative hash of the name, sequence and content | The hash took 10 to 13 bytes of every batch, so small single records needed 2.2 to 2.5 times the space, for a command that follows only a recovery. A hash of the name alone, beside a counting sequence, is untried |
+| The records of committed transactions are omitted, with a warning | ed1e6c2d: a commit marker in the directory vouches for its producer's batches of the same term | If the recovered log had the transaction's start, which the recovery aborts, the command published only the rest, without a warning. It must append a transaction whole, including the aborted part in the log |
+
+`TestDisplacedAppendThatItsNamedProducerHasSentAgainIsSkipped` and `TestDisplacedTransactionIsAppendedOnlyIfItHasCommitted` are their expected failures.
 
 **Open, and no fix is possible.** In each row, both histories leave the same log and the same directory.
 
@@ -30,7 +38,7 @@ Asking the partition for a named producer's sequences: it knows only the last fi
 The command appends in the first two rows, because a duplicate is the lesser harm. A record without the header can also be appended twice if a second recovery displaces its copy.
 `TestDisplacedRetryOfAProducerWithoutIdempotenceIsSkipped`
 
-**Cost:** A named append takes a second checksum, and eight bytes that do not compress. The scan ends once each displaced producer has passed its last sequence, or else at the log's end. It uses the requests of a backup; if those fail, the command warns and appends as before.
+**Cost:** The scan ends once each displaced producer has passed its last sequence, or else at the log's end. It uses the requests of a backup; if those fail, the command warns and appends as before.
 
-**Tests:** `TestDisplacedRecordIsAppendedBesideAnOpenTransaction`, `TestDisplacedBatchThatItsProducerHasSentAgainIsSkipped`, `TestDisplacedAppendThatItsNamedProducerHasSentAgainIsSkipped`, `TestDisplacedTransactionIsAppendedOnlyIfItHasCommitted`, `TestDisplacedCommitMarkerCoversOnlyItsOwnBatches`, `TestDisplacedRecordWithoutRoomForItsOriginIsAppended`,
+**Tests:** `TestDisplacedRecordIsAppendedBesideAnOpenTransaction`, `TestDisplacedBatchThatItsProducerHasSentAgainIsSkipped`, `TestResentValueStaysTheLatestAfterAnOlderDisplacedOneIsAppended`, `TestDisplacedRecordWithoutRoomForItsOriginIsAppended`,
 `TestRecordThatAKafkaProducerHasRepublishedIsNoCopy`, `TestResendIsRecognizedAfterCompaction`.
