@@ -120,7 +120,9 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [A recovery brought deleted keys back](bug-recovery-restores-deleted-keys.md)
 - [A recovery took a read error for absence](bug-recovery-takes-read-error-for-absence.md)
 - [A group without any copy could not be recovered](bug-recovery-without-copy.md)
+- [A recreated `__transaction_state` committed a transaction of the forgotten one](bug-recreated-coordinator-repeats-serials.md)
 - [A node that reopened found its own port in use](bug-reopened-node-finds-its-port-in-use.md)
+- [A recovery that repeated a generation gave new records the age of lost ones](bug-repeated-generation-inherits-ages.md)
 - [A repeated marker covered the records of the next transaction](bug-repeated-marker-covers-next-transaction.md)
 - [A voter that had missed a membership change never voted](bug-returning-voter-never-votes.md)
 - [A restored snapshot on a full disk was accepted after 128 restarts](bug-rollback-accepted-after-128-restarts.md)
