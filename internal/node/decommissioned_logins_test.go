@@ -187,3 +187,89 @@ func TestNodeThatStartsWithoutTheMetadataGroupServesItsHealthyGroup(t *testing.T
 	}
 	expectedtest.RequireFailure(t, err, "admits no login")
 }
+
+// replaceDuringMove cuts off and replaces the holder of the topic "single" once its move to the last of voters has started.
+func (s *scenario) replaceDuringMove(leader, replaced *testMember, voters []ids.Node) {
+	leader.executeCommand(s.t, controller.Command{Reassign: &controller.Reassign{Name: "single", Replicas: map[int32][]ids.Node{0: voters}}})
+	id := leader.node.GetCatalog().Topics["single"].Groups[0]
+	isMoving := func() bool { return slices.Contains(leader.node.GetCatalog().Groups[id].Voters, voters[len(voters)-1]) }
+	s.waitUntil("the move has started", isMoving)
+	s.isBlocked = func(a, b *testMember) bool { return a == replaced || b == replaced }
+	replacement := &testMember{cluster: s.testCluster, id: replaced.id, fs: memfs.New(1)}
+	s.members[slices.Index(s.members, replaced)] = replacement
+	s.start(replacement)
+	s.waitUntil("the replacement admits logins", replacement.admitsOperator)
+	s.runFor(10 * time.Second)
+}
+
+// The catalog has only the target of a move. The membership is known to the nodes that have heard its leader.
+func TestRevocationIsUnconfirmedWhileAReplacedNodeMayLeadAMovingGroup(t *testing.T) {
+	t.Parallel()
+	for _, variant := range []string{"added replicas", "moved replica", "restarted peers", "stopped target"} {
+		t.Run(variant, func(t *testing.T) {
+			t.Parallel()
+			s := newAuthenticatedScenario(t)
+			leader, replaced, other := s.getMetadataRoles()
+			s.addFourthMember()
+			target := s.members[3]
+			s.createSoleReplica(leader, replaced)
+			voters := []ids.Node{target.id}
+			if variant == "added replicas" {
+				voters = []ids.Node{replaced.id, other.id, target.id}
+			}
+			s.replaceDuringMove(leader, replaced, voters)
+			switch variant {
+			case "restarted peers":
+				s.cutPower(leader, other, target)
+				for _, member := range []*testMember{leader, other, target} {
+					s.start(member)
+				}
+			case "stopped target":
+				s.stopGracefully(target)
+			}
+			s.runFor(10 * time.Second)
+			catalog := leader.node.GetCatalog()
+			require.Contains(t, catalog.Groups[catalog.Topics["single"].Groups[0]].Voters, target.id)
+			require.ErrorContains(t, s.awaitError(t, func(done func(error)) { leader.node.Execute(operatorRevocation, time.Minute, done) }), "may still lead a group")
+			require.True(t, replaced.admitsOperator(), "the reason for the refusal")
+		})
+	}
+}
+
+func TestStoppedSoleReplicaDelaysNoRevocationAfterAnotherNodeWasReplaced(t *testing.T) {
+	t.Parallel()
+	s := newAuthenticatedScenario(t)
+	leader, replaced, _ := s.getMetadataRoles()
+	s.addFourthMember()
+	target := s.members[3]
+	s.createSoleReplica(leader, target)
+	s.stopGracefully(target)
+	s.cutPower(replaced)
+	replacement := &testMember{cluster: s.testCluster, id: replaced.id, fs: memfs.New(1)}
+	s.members[slices.Index(s.members, replaced)] = replacement
+	s.start(replacement)
+	s.waitUntil("the replacement admits logins", replacement.admitsOperator)
+	leader.executeCommand(t, operatorRevocation)
+}
+
+// The replacement sees the same as beside a finished move whose target has stopped.
+func TestRevocationIsUnconfirmedWhenNoRunningNodeKnowsTheMembership(t *testing.T) {
+	t.Parallel()
+	s := newAuthenticatedScenario(t)
+	leader, replaced, other := s.getMetadataRoles()
+	s.addFourthMember()
+	target := s.members[3]
+	s.createSoleReplica(leader, replaced)
+	s.replaceDuringMove(leader, replaced, []ids.Node{target.id})
+	s.stopGracefully(target)
+	s.cutPower(leader, other)
+	s.start(leader)
+	s.start(other)
+	s.runFor(10 * time.Second)
+	var err error
+	leader.executeCommand(t, operatorRevocation)
+	if replaced.admitsOperator() {
+		err = errors.New("the node still admits the user")
+	}
+	expectedtest.RequireFailure(t, err, "still admits")
+}

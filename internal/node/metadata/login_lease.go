@@ -9,6 +9,7 @@ import (
 	"pacelog/internal/ids"
 	"pacelog/internal/node/group"
 	"pacelog/internal/node/rpc"
+	"pacelog/internal/raft"
 	"pacelog/internal/replica"
 	"pacelog/internal/transport"
 	"pacelog/internal/version"
@@ -202,24 +203,52 @@ func (s *Service) chooseLeaseGroup() (id ids.Group, isFound bool) {
 	return groups[lease.searchCount%len(groups)*1_000_003%len(groups)], true
 }
 
-// mayPredecessorLead reports that a process which this node has replaced may still lead a group, and so renew its own lease:
-// the group has no leader here, this voter has no replica of it, and most of its voters have been replaced.
+// mayPredecessorLead reports that a process which this node has replaced may still lead a group, and so renew its own lease.
+// The group then has neither a leader nor a replica here. Group.Voters is only the target of a move, so the predecessor
+// may also lead a group for which this process has heard of no leader, unless stopped voters explain that.
 func (s *Service) mayPredecessorLead() bool {
 	catalog := s.GetCatalog()
-	wasReplaced := func(id ids.Node) bool {
-		return catalog.Nodes[id] != nil && catalog.Nodes[id].DiskReplacementMillis != 0
-	}
-	if !s.needsLoginLease() || !wasReplaced(s.Config.ID) {
+	if !s.needsLoginLease() || !wasReplaced(catalog, s.Config.ID) {
 		return false
 	}
+	isReplaced := func(id ids.Node) bool { return wasReplaced(catalog, id) }
+	isRunning := func(id ids.Node) bool { return !catalog.GetProcess(id).IsStopped }
 	return slices.ContainsFunc(catalog.GetGroupIDs(), func(id ids.Group) bool {
-		voters := catalog.Groups[id].Voters
-		if !slices.Contains(voters, s.Config.ID) || s.Groups.FindGroup(id) != nil || catalog.IsHiddenGroup(id) {
+		if s.Groups.FindGroup(id) != nil || catalog.IsHiddenGroup(id) {
 			return false
 		}
-		replacedVoters := slices.DeleteFunc(slices.Clone(voters), func(voter ids.Node) bool { return !wasReplaced(voter) })
-		return 2*len(replacedVoters) > len(voters) && s.Indirect.GetClientGroupView(id).Leader == ids.NoNode
+		voters, view := catalog.Groups[id].Voters, s.Indirect.GetClientGroupView(id)
+		return view.Leader == ids.NoNode &&
+			(slices.Contains(voters, s.Config.ID) && holdsForMajority(voters, isReplaced) || view.Term == 0 && holdsForMajority(voters, isRunning))
 	})
+}
+
+// isPredecessorAnnounced is mayPredecessorLead for another node: a group has no leader, and most voters of its last
+// announced membership are replaced processes, among them one of that node.
+func (s *Service) isPredecessorAnnounced(node ids.Node) bool {
+	catalog := s.GetCatalog()
+	if !s.needsLoginLease() || !wasReplaced(catalog, node) {
+		return false
+	}
+	isReplaced := func(member raft.Member) bool {
+		return wasReplaced(catalog, member.Node) && catalog.Nodes[member.Node].Incarnation != member.Incarnation
+	}
+	return slices.ContainsFunc(catalog.GetGroupIDs(), func(id ids.Group) bool {
+		view := s.Indirect.GetClientGroupView(id)
+		if view.Leader != ids.NoNode || view.Membership == nil || catalog.IsHiddenGroup(id) {
+			return false
+		}
+		voters := slices.DeleteFunc(slices.Clone(view.Membership.Members), func(member raft.Member) bool { return !member.IsVoter })
+		return holdsForMajority(voters, isReplaced) && slices.ContainsFunc(voters, func(member raft.Member) bool { return member.Node == node && isReplaced(member) })
+	})
+}
+
+func wasReplaced(catalog *controller.Catalog, id ids.Node) bool {
+	return catalog.Nodes[id] != nil && catalog.Nodes[id].DiskReplacementMillis != 0
+}
+
+func holdsForMajority[T any](voters []T, predicate func(T) bool) bool {
+	return 2*len(slices.DeleteFunc(slices.Clone(voters), predicate)) < len(voters)
 }
 
 // noteRemovals takes the removals in a process's first catalog for new, because its predecessor may have granted leases.

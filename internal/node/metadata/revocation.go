@@ -89,6 +89,8 @@ func (s *Service) awaitPublication(p *publication, nodes []ids.Node, done func()
 		s.Indirect.CallWithRouteSearch(id, transport.Control, methodGetCatalogVersion, payload, propagationCallTimeout, func(result rpc.Result) {
 			var versions catalogVersions
 			switch {
+			case p.isRevocation && s.isPredecessorAnnounced(id):
+				p.replaced = append(p.replaced, id)
 			case result.Err == nodeerr.ErrUnavailable:
 				p.unreachable = append(p.unreachable, id)
 			case json.Unmarshal(result.Payload, &versions) != nil || versions.Published.IsBefore(p.required):
