@@ -14,6 +14,7 @@ import (
 	"pacelog/internal/auth"
 	"pacelog/internal/controller"
 	"pacelog/internal/ids"
+	"pacelog/internal/node"
 	"pacelog/internal/wire"
 )
 
@@ -32,13 +33,10 @@ func checkPermit(ctx context.Context) *apiError {
 	}
 }
 
-// maxLoginLeaseDelay is how long a response waits for the node's login lease, which returns one round trip after a leader.
-const maxLoginLeaseDelay = time.Second
-
 // awaitLoginLease precedes the delivery of what a request has read. A node without the lease may have missed a revocation that
 // has succeeded, which checkPermit cannot know.
 func (s *Server) awaitLoginLease(ctx context.Context) *apiError {
-	for deadline := time.Now().Add(maxLoginLeaseDelay); s.node.GetCatalogStatus().HasLoginLeaseExpired; {
+	for deadline := time.Now().Add(node.MaxLoginLeaseDelay); s.node.GetCatalogStatus().HasLoginLeaseExpired; {
 		if time.Now().After(deadline) || !s.sleep(ctx, maxRetryDelay) {
 			return newError(errUnavailable, "this node serves no login while it reaches the leader of no group; ask another node")
 		}

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"net"
@@ -93,11 +94,42 @@ func (c *connection) closeIfRevoked() error {
 // ended its own access. After the reset, the client repeats the request and gets a denial, or logs in again.
 func (c *connection) checkPermit() error {
 	// A SASL exchange replaces the login by which it was admitted.
-	if key := c.getRequestKey(); key == kmsg.SASLHandshake || isAuditedByKey[key] || c.permit.Check() == nil {
+	switch key := c.getRequestKey(); {
+	case key == kmsg.SASLHandshake || isAuditedByKey[key]:
+		return nil
+	case !c.awaitLoginLease():
+		c.abortWithReset(closeIsolated)
+	case c.permit.Check() != nil:
+		c.abortWithReset(closeRevoked)
+	default:
 		return nil
 	}
-	c.abortWithReset(closeRevoked)
 	return net.ErrClosed
+}
+
+// awaitLoginLease returns false if the node is still without its login lease after node.MaxLoginLeaseDelay. It may then
+// have missed a revocation that has succeeded, which no permit shows.
+func (c *connection) awaitLoginLease() bool {
+	s := c.server
+	if !s.node.GetCatalogStatus().HasLoginLeaseExpired {
+		return true
+	}
+	c.prepareToBlock()
+	c.beginServerWait()
+	defer c.endServerWait()
+	ctx, cancel := context.WithTimeout(s.ctx, node.MaxLoginLeaseDelay)
+	defer cancel()
+	for {
+		_, changed := s.node.WatchTopology() // the lease's return changes the topology
+		if !s.node.GetCatalogStatus().HasLoginLeaseExpired {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 // recheckFetchRights answers a right that was lost during a fetch's wait with a denial, and so spares it checkPermit's reset.

@@ -31,6 +31,7 @@ type fakeNode struct {
 	noticeFailure        atomic.Pointer[func()]     // runs in the next ConfirmLiveness
 	probedNodes          atomic.Pointer[[]ids.Node] // of the latest ConfirmLiveness
 	mayHaveMissedChanges atomic.Bool
+	hasLoginLeaseExpired atomic.Bool
 	isCatalogLoading     atomic.Bool
 	hasLeftAsUnfit       atomic.Bool
 	clientSegments       atomic.Pointer[node.ClientSegments] // the latest that the server reported
@@ -153,7 +154,10 @@ func (n *fakeNode) DeleteRecordsIfPermitted(_ ids.Group, _ int64, _ time.Duratio
 
 func (n *fakeNode) GetCatalogStatus() node.CatalogStatus {
 	isCurrent := !n.isCatalogLoading.Load()
-	return node.CatalogStatus{IsCurrent: isCurrent, AreUsersCurrent: isCurrent, MayHaveMissedChanges: n.mayHaveMissedChanges.Load()}
+	return node.CatalogStatus{
+		IsCurrent: isCurrent, AreUsersCurrent: isCurrent, MayHaveMissedChanges: n.mayHaveMissedChanges.Load(),
+		HasLoginLeaseExpired: n.hasLoginLeaseExpired.Load(),
+	}
 }
 
 func (n *fakeNode) IsNodeStateUnknown(ids.Node) bool { return false }

@@ -63,6 +63,7 @@ const (
 	LeaderOrFollower      = access.LeaderOrFollower
 	Local                 = access.Local
 	NoTerm                = access.NoTerm
+	MaxLoginLeaseDelay    = metadata.MaxLoginLeaseDelay
 	CauseSequenceGap      = appends.CauseSequenceGap
 	LookupPosition        = reads.LookupPosition
 	LookupTimestamp       = reads.LookupTimestamp

@@ -17,6 +17,6 @@
 **Cost.** The peer call `node.grant-login-lease`, from cluster version 6, replaces the extension of `node.confirm-leaders`. With TLS, after a node with a partition's only replica has lost its disk,
 a revocation takes effect on all members but reports an unknown outcome, until that partition is recovered or its topic is deleted. The cluster cannot tell a wiped disk from a second server.
 
-**Open.** Those two commands declare the old process dead, so it must be stopped first, as before. The same holds if the replacement is stopped during the revocation, because only it is asked.
+**Open.** Those two commands declare the old process dead, so it must be stopped first, as before. A tester then found gaps for [moving replicas](bug-moving-sole-replica-keeps-login-lease.md) and [Kafka connections](bug-kafka-connection-outlives-login-lease.md).
 
 **Tests.** `TestDeletedTopicWithMostGroupsInterruptsNoLogin`, `TestReadThatOutlastsTheLoginLeaseSendsNothing`, `TestTailDeliversNoRecordWithoutTheLoginLease`, `TestRevocationIsUnconfirmedWhileAReplacedNodeMayLeadAGroup`.

@@ -1,5 +1,10 @@
 package metadata
 
+import "time"
+
+// MaxLoginLeaseDelay is how long a response waits for the node's login lease, which returns one round trip after a leader.
+const MaxLoginLeaseDelay = time.Second
+
 // CatalogStatus is what a front end may assume about the node's catalog. The methods of Service with the same names
 // define the fields.
 type CatalogStatus struct {
