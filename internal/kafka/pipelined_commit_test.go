@@ -83,6 +83,28 @@ func TestPipelinedCommitsOfAClosedConnectionDoNotUndoALaterDeletion(t *testing.T
 	c.requireOffset(2)
 }
 
+func TestPipelinedCommitsOfAClosedConnectionDoNotUndoALargeDeletion(t *testing.T) {
+	c, finishCommits := abandonPipelinedCommits(t, "other")
+	waitForArrivalTolerance(t)
+	const partitionCount = 1100
+	created := exchange[*kmsg.CreateTopicsResponse](c.client, &kmsg.CreateTopicsRequest{
+		Version: 5, TimeoutMillis: int32(testTimeout.Milliseconds()),
+		Topics: []kmsg.CreateTopicsRequestTopic{{Topic: "large", NumPartitions: partitionCount, ReplicationFactor: 3}},
+	})
+	requireCode(t, nil, created.Topics[0].ErrorCode)
+	large := kmsg.OffsetDeleteRequestTopic{Topic: "large"}
+	for partition := range int32(partitionCount) {
+		large.Partitions = append(large.Partitions, kmsg.OffsetDeleteRequestTopicPartition{Partition: partition})
+	}
+	request := newOffsetDeletion(0)
+	request.Topics = []kmsg.OffsetDeleteRequestTopic{large, request.Topics[0]}
+	response := exchange[*kmsg.OffsetDeleteResponse](c.client, request)
+	requireCode(t, nil, response.Topics[0].Partitions[partitionCount-1].ErrorCode)
+	deletePartitionOffset(t, c, 1) // It must not evict the large one.
+	finishCommits()
+	c.requireOffset(-1)
+}
+
 func TestPipelinedCommitsOfAClosedConnectionDoNotRecreateADeletedGroup(t *testing.T) {
 	c, finishCommits := abandonPipelinedCommits(t, "other")
 	waitForArrivalTolerance(t)

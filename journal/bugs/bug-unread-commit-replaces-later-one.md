@@ -38,6 +38,6 @@ and `TestAbandonedCommitReplacesTheEarlierOneOfItsOwnConnection`.
 ## Deletions
 
 A model that reviewed the reversed tests found that such a commit still undid a later OffsetDelete or DeleteGroups, which release 0.4.0 had prevented. The same arrival time decides that.
-Each offsets partition now remembers when it read its latest deletions, up to 1,024 offsets or consumer groups, and forgets them all when it has no room. A commit never yields to a deletion of its own connection.
+Each offsets partition now remembers when it read its latest deletions, up to 1,024 requests with 32,768 offsets, and always the last one whole. The first version kept only 1,024 offsets of a larger request, and forgot all when it had no room. A commit never yields to a deletion of its own connection.
 
-**Tests.** `TestPipelinedCommitsOfAClosedConnectionDoNotUndoALaterDeletion`, `TestPipelinedCommitsOfAClosedConnectionDoNotRecreateADeletedGroup`, `TestAbandonedCommitFollowsADeletionOfItsOwnConnection`.
+**Tests.** `TestPipelinedCommitsOfAClosedConnectionDoNotUndoALaterDeletion`, `TestPipelinedCommitsOfAClosedConnectionDoNotUndoALargeDeletion`, `TestPipelinedCommitsOfAClosedConnectionDoNotRecreateADeletedGroup`, `TestAbandonedCommitFollowsADeletionOfItsOwnConnection`.

@@ -37,7 +37,7 @@ func (c *Coordinator) DeleteGroup(ctx context.Context, groupID string, readTime 
 	case g.pendingWriteCount > 0:
 		code = kerr.CoordinatorLoadInProgress.Code // retriable; the write may add offsets that need tombstones
 	default:
-		codes := g.writeDeletion(func() { p.noteDeletion([]writeScope{{groupID: groupID, isWholeGroup: true}}, readTime) })
+		codes := g.writeDeletion(func() { p.noteDeletion(recentDeletion{groupID: groupID, readTime: readTime, isWholeGroup: true}) })
 		p.mutex.Unlock()
 		write.release()
 		return p.awaitWrite(ctx, codes)

@@ -50,7 +50,7 @@ func (c *Coordinator) DeleteOffsets(
 	}
 	catalog, response := c.node.GetCatalog(), &kmsg.OffsetDeleteResponse{}
 	var keys []topicPartition
-	var scopes []writeScope // also of those without an offset
+	deletion := recentDeletion{groupID: request.Group, readTime: readTime} // also of the partitions without an offset
 	for _, topic := range request.Topics {
 		results, topicCode := kmsg.OffsetDeleteResponseTopic{Topic: topic.Topic}, checkTopic(topic.Topic)
 		for _, partition := range topic.Partitions {
@@ -68,7 +68,7 @@ func (c *Coordinator) DeleteOffsets(
 				keys = append(keys, key)
 			}
 			if result.ErrorCode == 0 {
-				scopes = append(scopes, writeScope{groupID: request.Group, key: key})
+				deletion.logGroups = append(deletion.logGroups, findLogGroup(catalog, key))
 			}
 			results.Partitions = append(results.Partitions, result)
 		}
@@ -76,13 +76,13 @@ func (c *Coordinator) DeleteOffsets(
 	}
 	if len(keys) == 0 || response.ErrorCode != 0 {
 		if response.ErrorCode == 0 {
-			p.noteDeletion(scopes, readTime)
+			p.noteDeletion(deletion)
 		}
 		p.mutex.Unlock()
 		return response
 	}
 	slices.SortFunc(keys, compareTopicPartitions)
-	codes := g.writeOffsetDeletion(slices.Compact(keys), func() { p.noteDeletion(scopes, readTime) })
+	codes := g.writeOffsetDeletion(slices.Compact(keys), func() { p.noteDeletion(deletion) })
 	p.mutex.Unlock()
 	write.release()
 	if code := p.awaitWrite(ctx, codes); code != 0 {

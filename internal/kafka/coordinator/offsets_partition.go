@@ -43,8 +43,8 @@ type offsetsPartition struct {
 	transactions  openTransactions
 	sweepTime     time.Time // when the latest sweep began
 	sweepQueue    []string  // the consumer groups that it has yet to visit
-	// deletionTimes is committedOffset.awaitedCommitTime for deletions.
-	deletionTimes map[writeScope]time.Duration
+	// deletions is committedOffset.awaitedCommitTime for deletions, oldest first.
+	deletions []recentDeletion
 }
 
 func newPartition(n Node, logger *slog.Logger, logGroup ids.Group, writes termWrites) *offsetsPartition {

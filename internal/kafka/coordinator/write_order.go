@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+
+	"pacelog/internal/ids"
 )
 
 // writeOrder makes requests that change the same offset submit their writes in the order of their arrival. Their
@@ -134,28 +136,43 @@ type CommitArrival struct {
 // dropOvertakenOffsets removes the offsets of an abandoned commit that a commit or deletion with a waiting client has overtaken. They
 // count as stored just before that one. All earlier writes must have been applied.
 func (g *group) dropOvertakenOffsets(offsets map[topicPartition]committedOffset, arrival CommitArrival) {
+	arrivalTime := max(arrival.Time, 0)
+	deletions := slices.DeleteFunc(slices.Clone(g.partition.deletions), func(d recentDeletion) bool { return d.groupID != g.id || d.readTime <= arrivalTime })
 	maps.DeleteFunc(offsets, func(key topicPartition, offset committedOffset) bool {
 		stored := g.offsets.getOffset(key)
-		deletionTimes := g.partition.deletionTimes
-		changeTime := max(deletionTimes[writeScope{groupID: g.id, key: key}], deletionTimes[writeScope{groupID: g.id, isWholeGroup: true}])
-		if stored.logGroup == offset.logGroup {
-			changeTime = max(changeTime, stored.awaitedCommitTime)
-		}
-		return changeTime > max(arrival.Time, 0)
+		return stored.logGroup == offset.logGroup && stored.awaitedCommitTime > arrivalTime ||
+			slices.ContainsFunc(deletions, func(d recentDeletion) bool { return d.coversLogGroup(offset.logGroup) })
 	})
 }
 
-// maxDeletionTimeCount bounds offsetsPartition.deletionTimes. An abandoned commit can undo a deletion that it has forgotten.
-const maxDeletionTimeCount = 1024
+// recentDeletion is a successful OffsetDelete, or with isWholeGroup the deletion of a consumer group.
+type recentDeletion struct {
+	groupID      string
+	readTime     time.Duration // as CommitArrival.Time
+	logGroups    []ids.Group   // sorted
+	isWholeGroup bool
+}
 
-// noteDeletion follows a successful OffsetDelete or DeleteGroups whose request was read at readTime. It requires the mutex.
-func (p *offsetsPartition) noteDeletion(scopes []writeScope, readTime time.Duration) {
-	scopes = scopes[:min(len(scopes), maxDeletionTimeCount)]
-	if p.deletionTimes == nil || len(p.deletionTimes)+len(scopes) > maxDeletionTimeCount {
-		p.deletionTimes = map[writeScope]time.Duration{}
+func (d recentDeletion) coversLogGroup(id ids.Group) bool {
+	_, exists := slices.BinarySearch(d.logGroups, id)
+	return exists || d.isWholeGroup
+}
+
+// These bound offsetsPartition.deletions, which holds the latest one at any size. An abandoned commit can undo one that it has evicted.
+const (
+	maxRecentDeletionCount = 1024
+	maxDeletedOffsetCount  = 32 << 10
+)
+
+// noteDeletion requires the mutex. deletion.logGroups may be unsorted, and have duplicates.
+func (p *offsetsPartition) noteDeletion(deletion recentDeletion) {
+	slices.Sort(deletion.logGroups)
+	deletion.groupID, deletion.logGroups = strings.Clone(deletion.groupID), slices.Clone(slices.Compact(deletion.logGroups))
+	start, offsetCount := len(p.deletions), len(deletion.logGroups)
+	for ; start > 0 && len(p.deletions)-start+1 < maxRecentDeletionCount; start-- {
+		if offsetCount += len(p.deletions[start-1].logGroups); offsetCount > maxDeletedOffsetCount {
+			break
+		}
 	}
-	for _, scope := range scopes {
-		scope.groupID, scope.key.topic = strings.Clone(scope.groupID), strings.Clone(scope.key.topic)
-		p.deletionTimes[scope] = max(p.deletionTimes[scope], readTime)
-	}
+	p.deletions = append(slices.Delete(p.deletions, 0, start), deletion)
 }
