@@ -171,3 +171,8 @@ func PlanNameRelease(catalog *Catalog, confirmed Deletion, now time.Time) []batc
 	recordNameRelease(overrides, confirmed.Name, confirmed.Term, now)
 	return []batch.Record{newRecord(kindSettings, "", encodeJSON(overrides))}
 }
+
+// IsNameReleaseRecorded reports that GetNameReleaseTime is based on a deletion of that name, and not only on evicted ones.
+func (c *Catalog) IsNameReleaseRecorded(name string) bool {
+	return parseReleaseValue(c.SettingOverrides, releasedNamePrefix+name) != 0
+}

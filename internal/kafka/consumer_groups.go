@@ -99,10 +99,10 @@ func (c *call) handleOffsetCommit(request *kmsg.OffsetCommitRequest) *kmsg.Offse
 		}
 	}
 	checkTopic := resolver.wrapTopicCheck(c.getTopicCheck(auth.Consume, request.Group))
-	if request.Generation < 0 && c.hasLostMembership(request.Group) {
-		checkTopic = c.refuseReusedNames(checkTopic)
-	}
 	client := c.getGroupClient()
+	if request.Generation < 0 && c.hasLostMembership(request.Group) {
+		checkTopic, client.MayCommitAfterRemoval = c.refuseReusedNames(checkTopic), true
+	}
 	client.CommitArrival = c.getCommitArrival()
 	response := c.server.coordinator.CommitOffsets(c.ctx, request, client, checkTopic)
 	for _, topic := range response.Topics {

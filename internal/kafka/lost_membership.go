@@ -33,10 +33,11 @@ func (c *connection) hasLostMembership(groupID string) bool {
 	return c.lostMembership != nil && c.lostMembership.groupID == groupID && time.Now().Before(c.lostMembership.endTime)
 }
 
-// refuseReusedNames returns a check that also refuses the topics whose name another topic has had.
+// refuseReusedNames returns a check that also refuses the topics whose name another topic has had. Once the catalog has
+// evicted that release, the coordinator decides; see coordinator.Client.MayCommitAfterRemoval.
 func (c *connection) refuseReusedNames(checkTopic coordinator.TopicCheck) coordinator.TopicCheck {
 	return func(name string) int16 {
-		if c.server.node.GetCatalog().GetNameReleaseTime(name) != 0 {
+		if c.server.node.GetCatalog().IsNameReleaseRecorded(name) {
 			return cmp.Or(checkTopic(name), kerr.UnknownMemberID.Code)
 		}
 		return checkTopic(name)

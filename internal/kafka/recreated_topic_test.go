@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -315,4 +316,95 @@ func TestLaterMemberDoesNotHideAFormerHolderOfADeletedTopic(t *testing.T) {
 	later.joinWithTestTopic()
 	requireCode(t, nil, later.leave())
 	requireCode(t, kerr.UnknownMemberID, h.commitWithoutMember())
+}
+
+// evictReleasedNames deletes more unrelated topics than the catalog keeps names of.
+func (h *harness) evictReleasedNames(t *testing.T) {
+	for index := range 65 {
+		name := "unrelated-" + strconv.Itoa(index) // It sorts after testTopic, which decides among equal times.
+		h.createTopic(name, 1, nil)
+		h.execute(controller.Command{DeleteTopic: &controller.DeleteTopic{Name: name}})
+	}
+	require.NotZero(t, h.node.GetCatalog().GetNameReleaseTime(testTopic))
+	require.False(t, h.node.GetCatalog().IsNameReleaseRecorded(testTopic))
+}
+
+// commitAsUnnamedTool commits to the first partition of topic from outside the consumer group, as aiokafka does.
+func (h *harness) commitAsUnnamedTool(topic string) int16 {
+	tool := h.newConsumer()
+	exchange[*kmsg.ApiVersionsResponse](tool.client, &kmsg.ApiVersionsRequest{})
+	request := tool.newCommit(3)
+	request.Topics[0].Topic = topic
+	tool.send(request)
+	return tool.finishCommit()
+}
+
+func TestUnrelatedDeletionsRefuseNoCommitWithoutAMember(t *testing.T) {
+	for _, coordinatorMove := range []string{"never", "with a member", "without a member"} {
+		t.Run(coordinatorMove, func(t *testing.T) {
+			h := startHarness(t)
+			member := h.newConsumer()
+			member.joinWithTestTopic()
+			h.evictReleasedNames(t)
+			if coordinatorMove == "with a member" {
+				h.node.electLeader(1)
+			}
+			requireCode(t, nil, member.leave())
+			if member.requireOffset(-1); coordinatorMove == "without a member" {
+				h.node.electLeader(1)
+			}
+			h.createTopic("invoices", 1, nil)
+			requireCode(t, nil, h.commitAsUnnamedTool(testTopic))
+			requireCode(t, nil, h.commitAsUnnamedTool("invoices"))
+		})
+	}
+}
+
+func TestUnrelatedDeletionsRefuseNoCommitAfterAMemberOfTheConsumerProtocol(t *testing.T) {
+	h := startHarness(t)
+	h.evictReleasedNames(t)
+	member := h.newProtocolConsumer("member")
+	member.waitForPartitions(len(h.node.GetCatalog().Topics[testTopic].Groups))
+	member.generation = -1
+	requireCode(t, nil, member.exchangeHeartbeat())
+	requireCode(t, nil, h.commitAsUnnamedTool(testTopic))
+	h.node.electLeader(1)
+	h.createTopic("invoices", 1, nil)
+	requireCode(t, nil, h.commitAsUnnamedTool("invoices"))
+}
+
+func TestUnrelatedDeletionsRefuseNoCommitAfterALostMembership(t *testing.T) {
+	h := startHarness(t)
+	h.evictReleasedNames(t)
+	c := h.newConsumer()
+	c.joinWithTestTopic()
+	requireCode(t, nil, c.leave())
+	requireCode(t, kerr.UnknownMemberID, c.sendHeartbeat())
+	c.memberID, c.generation = "", -1
+	requireCode(t, nil, c.commit(7))
+}
+
+func TestFormerHolderOfADeletedTopicCannotCommitAfterTheEvictionOfItsName(t *testing.T) {
+	for _, coordinatorMove := range []string{"never", "with a later member", "without a member"} {
+		t.Run(coordinatorMove, func(t *testing.T) {
+			h := startHarness(t)
+			former, later := h.newConsumer(), h.newConsumer()
+			former.joinWithTestTopic()
+			h.execute(testTopicDeletion)
+			h.evictReleasedNames(t)
+			h.createTopic(testTopic, 1, nil)
+			requireCode(t, kerr.UnknownMemberID, former.sendHeartbeat())
+			later.joinWithTestTopic()
+			if coordinatorMove == "with a later member" {
+				h.node.electLeader(1)
+			}
+			requireCode(t, nil, later.leave())
+			if later.requireOffset(-1); coordinatorMove == "without a member" {
+				h.node.electLeader(1)
+			}
+			former.memberID, former.generation = "", -1
+			requireCode(t, kerr.UnknownMemberID, former.commit(7))
+			requireCode(t, kerr.UnknownMemberID, h.commitAsUnnamedTool(testTopic))
+		})
+	}
 }

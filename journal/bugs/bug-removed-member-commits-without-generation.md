@@ -18,7 +18,10 @@ The commits of such clients to an empty consumer group are now judged [like a tr
 So for five minutes after the last member has left, a tool without a name cannot set the first offset of a partition whose topic has a reused name. Remembering the client ID and host instead would not survive the coordinator's move.
 
 **A regression,** found by a model that had not written that change: after 65 deletions of any topics, every name counts as reused, so valid commits were refused for topics that were never deleted.
-The rule now applies only to a topic that took its name after a former member was last checked. An empty consumer group stores that point in the tagged field that its members had used. A loaded one with members, and one
-with the consumer protocol, lack it, and keep the wider rule.
+The rule now applies only to a topic that took its name after a former member was last checked.
 
-**Tests.** `TestCommitWithoutAMemberPassesForATopicThatIsOlderThanTheFormerMembers`, `TestLaterMemberDoesNotHideAFormerHolderOfADeletedTopic`, `TestRemovedMemberCannotCommitItsOldPositionWithoutAGeneration`, `TestRemovedMemberCannotCommitItsOldPositionOnANewConnection`.
+That left new topics, a coordinator's move, the consumer protocol and the rule for a connection. A consumer group now also keeps checksums of up to 256 names that its former classic members held or subscribed to,
+and stores them with that point in the tagged field 10004 (`coordinator/former_members.go`). Unless the catalog still has the name's own release, only those names are refused. Beyond 256 names, and for a record without the field, any may be.
+Comparing the evicted time with the members' joins was rejected: it depends on clocks, and would still refuse after a long-lived member. The cost is up to 1 KB of memory and 3 KB per state record.
+
+**Tests.** `TestUnrelatedDeletionsRefuseNoCommit*`, `TestFormerHolderOfADeletedTopicCannotCommitAfterTheEvictionOfItsName`, `TestCommitWithoutAMemberPassesForATopicThatIsOlderThanTheFormerMembers`, `TestLaterMemberDoesNotHideAFormerHolderOfADeletedTopic`, `TestRemovedMemberCannotCommitItsOldPositionWithoutAGeneration`, `TestRemovedMemberCannotCommitItsOldPositionOnANewConnection`.

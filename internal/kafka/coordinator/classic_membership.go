@@ -126,7 +126,12 @@ func (g *group) putMember(m *member) {
 }
 
 func (g *group) deleteMember(m *member) {
-	g.formerMembers.addMember(m.checkedGroupEnd, g.partition.node.GetLatestClusterTime())
+	g.noteFormerMember(m)
+	g.dropMember(m)
+}
+
+// dropMember is deleteMember for a replay, whose next record has the formerMembers.
+func (g *group) dropMember(m *member) {
 	m.failWaitingRequests(kerr.UnknownMemberID)
 	delete(g.members, m.id)
 	if m.instanceID != nil {

@@ -132,6 +132,9 @@ func (c *consumerMembership) unindexMember(m *consumerMember) {
 		return
 	}
 	delete(c.members, m.id)
+	if m.isClassic() {
+		c.group.formerMembers.addMember(unknownCheckedGroupEnd, m.listTopics(), c.group.partition.node.GetLatestClusterTime())
+	}
 	if m.InstanceID != nil && c.staticMembers[*m.InstanceID] == m {
 		delete(c.staticMembers, *m.InstanceID)
 	}

@@ -168,6 +168,7 @@ func (c *consumerMembership) flushState() {
 		Version: groupValueVersion, ProtocolType: consumerProtocolType, Generation: c.Epoch, CurrentStateTimestamp: g.stateTime.UnixMilli(),
 	}
 	value.UnknownTags.Set(epochsTag, encodeJSON(c.storedEpochs))
+	g.formerMembers.setTag(&value.UnknownTags)
 	records, memberIDs := []batch.Record{{Key: encodeGroupKey(g.id), Value: value.AppendTo(nil)}}, slices.Sorted(maps.Keys(c.dirtyMemberIDs))
 	for _, memberID := range memberIDs {
 		record := batch.Record{Key: encodeMemberKey(g.id, memberID)}

@@ -120,6 +120,7 @@ func (c *consumerMembership) downgradeIfClassic() {
 		CurrentStateTimestamp: g.partition.getStateTime(stateStable).UnixMilli(),
 	}
 	setLogGroupTag(&value.UnknownTags, catalog.NextGroup)
+	g.formerMembers.setTag(&value.UnknownTags)
 	for _, m := range members {
 		value.Members = append(value.Members, kmsg.GroupMetadataValueMember{
 			MemberID: m.id, InstanceID: m.InstanceID, ClientID: m.ClientID, ClientHost: m.ClientHost,

@@ -22,10 +22,12 @@ const (
 	offsetValueVersion = 4
 	groupValueVersion  = 4
 	// logGroupTag is a tagged field, unknown to Kafka, with the log group that an offset refers to, or the lowest
-	// checkedGroupEnd of a consumer group's members, or of an empty one's formerMembers.
+	// checkedGroupEnd of a consumer group's members.
 	logGroupTag = 10_000
 	// unreleasedTopicsTag is a tagged field of a member with its unreleasedTopics, separated by commas.
 	unreleasedTopicsTag = 10_003
+	// formerMembersTag is a tagged field of a consumer group with the JSON of its formerMembers.
+	formerMembersTag = 10_004
 )
 
 var errBadRecord = errors.New("unreadable record in the offsets topic")
@@ -82,9 +84,7 @@ func (g *group) storeState(finish func(code int16)) {
 			value.Members[len(value.Members)-1].UnknownTags.Set(unreleasedTopicsTag, []byte(strings.Join(m.unreleasedTopics, ",")))
 		}
 	}
-	if len(g.members) == 0 {
-		checkedGroupEnd = cmp.Or(g.formerMembers.minCheckedGroupEnd, checkedGroupEnd)
-	}
+	g.formerMembers.setTag(&value.UnknownTags)
 	setLogGroupTag(&value.UnknownTags, checkedGroupEnd)
 	g.writeState(&value, finish)
 }
@@ -172,12 +172,12 @@ func (p *offsetsPartition) replayGroup(record *batch.Record) error {
 	}
 	g := p.ensureGroup(key.Group)
 	for _, m := range g.members {
-		g.deleteMember(m)
+		g.dropMember(m)
 	}
 	g.isStored, g.state, g.stateTime = record.Value != nil, stateEmpty, time.UnixMilli(value.CurrentStateTimestamp)
 	g.setStoredState(&value)
-	if g.formerMembers = (formerMembers{unknownCheckedGroupEnd, g.stateTime}); len(value.Members) == 0 {
-		g.formerMembers.minCheckedGroupEnd = cmp.Or(getLogGroupTag(&value.UnknownTags), unknownCheckedGroupEnd)
+	if g.formerMembers, err = decodeFormerMembers(&value); err != nil {
+		return err
 	}
 	g.protocolType, g.generation, g.protocol, g.leaderID = value.ProtocolType, value.Generation, "", ""
 	if err := g.replayEpochs(&value.UnknownTags); err != nil || value.Protocol == nil || value.Leader == nil {

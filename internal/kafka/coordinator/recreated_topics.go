@@ -155,33 +155,6 @@ func (g *group) listHeldTopics(m *member) []kmsg.ConsumerMemberAssignmentTopic {
 	return assignment.Topics
 }
 
-// formerMemberPeriod is how long a consumer may still process records after the end of its membership. It is the default
-// of max.poll.interval.ms.
-const formerMemberPeriod = 5 * time.Minute
-
-// formerMembers describes the classic members that a consumer group has lost since its last formerMemberPeriod without a loss.
-type formerMembers struct {
-	minCheckedGroupEnd ids.Group // 0 without any
-	removalTime        time.Time // of the latest
-}
-
-// unknownCheckedGroupEnd precedes every topic.
-const unknownCheckedGroupEnd = ids.MetadataGroup
-
-func (f *formerMembers) addMember(checkedGroupEnd ids.Group, now time.Time) {
-	if f.minCheckedGroupEnd == 0 || now.Sub(f.removalTime) >= formerMemberPeriod {
-		f.minCheckedGroupEnd = checkedGroupEnd
-	}
-	f.minCheckedGroupEnd, f.removalTime = min(f.minCheckedGroupEnd, checkedGroupEnd), now
-}
-
-// mayFormerMemberHoldPredecessor is false if topic had its name before every recent member was last checked.
-func (g *group) mayFormerMemberHoldPredecessor(topic *controller.Topic) bool {
-	end := g.formerMembers.minCheckedGroupEnd
-	return g.protocolType == consumerProtocolType && g.partition.node.GetLatestClusterTime().Sub(g.stateTime) < formerMemberPeriod &&
-		(g.consumers != nil || end != 0 && end <= topic.GetFirstPublicationGroup())
-}
-
 // mayCommitOldPositionWithoutMember reports whether a commit that names no member, as the transactional ones of KafkaJS and
 // aiokafka and the last one of aiokafka, may hold a position in a deleted topic of the same name. Its sender may be any current or recent member.
 func (g *group) mayCommitOldPositionWithoutMember(offsets map[topicPartition]committedOffset) bool {
@@ -200,7 +173,7 @@ func (g *group) mayCommitOldPositionWithoutMember(offsets map[topicPartition]com
 		}
 		previous := g.offsets.getOffset(key)
 		hasReadTopic := hasCurrentHolder[key.topic] || previous.logGroup == offset.logGroup && previous.commitMillis >= releaseMillis
-		if !hasReadTopic && g.mayFormerMemberHoldPredecessor(topic) {
+		if !hasReadTopic && g.mayFormerMemberHoldPredecessor(catalog, topic) {
 			return true
 		}
 	}
