@@ -26,6 +26,10 @@ func (s *scenario) replaceValuesInGapOfFullFollower(replacedCount int) {
 	s.runFor(time.Minute)
 	s.fillToReserve(s.third)
 	s.appendIncompressible(s.leader, 20)
+	s.replaceValuesAndCompact(replacedCount)
+}
+
+func (s *scenario) replaceValuesAndCompact(replacedCount int) {
 	for index := range replacedCount {
 		s.appendKeys(fmt.Sprint(index))
 	}

@@ -184,8 +184,10 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [`user import` stopped after it had replaced its caller's password](bug-import-replaces-callers-password.md)
 - [`user import` makes logins of headers with short labels](bug-import-short-password-labels.md)
 - [`user import` made user names of passwords](bug-import-swapped-columns.md)
+- [An open Kafka connection outlived the login lease](bug-kafka-connection-outlives-login-lease.md)
 - [New tokens were refused after the rotation of a key without an ID](bug-key-without-id-is-not-reloaded.md)
 - [The login lease locked users out after a deletion, and missed tails and replaced leaders](bug-login-lease-gaps.md)
+- [A revocation succeeded beside a replaced server whose only replica was moving](bug-moving-sole-replica-keeps-login-lease.md)
 - [An outdated catalog took the next generation, and admitted a revoked user](bug-outdated-catalog-takes-next-generation.md)
 - [A cut-off or resuming node gives a valid user a final denial](bug-outdated-node-denies-valid-user.md)
 - [Rotating one's own password locked the operator out](bug-own-password-rotation-locks-out.md)

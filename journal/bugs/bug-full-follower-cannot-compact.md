@@ -27,6 +27,9 @@ The second version ended its round as soon as the disk was no longer full. Backf
 The third counted a due pass as progress. A model that had not written the code, testing full disks, showed a follower whose own pass failed for lack of space every 5 s, so that no round ever started.
 Such a failure now delays the next pass until a round has had its turn (`TestFullFollowerReplacesItsFilesIfItsOwnPassDoesNotFit`).
 
+A model that had not written it then showed a follower whose pass waited for a page of aborted transactions in its gap. That pass counted as progress, so no round began.
+It now counts only if all its input is there (`TestFullFollowerReplacesItsFilesIfItsGapHasThePageOfItsAborts`).
+
 ## Cost
 
 The live part of the replaced files crosses the network again. A follower still stays full if even the compacted version of each file exceeds about a fifth of its reserve:

@@ -139,12 +139,16 @@ func (c *Runner) prepareCompaction(g *group.Group) bool {
 	if g.HasGapBelow(target.CompactionPoint) {
 		return false
 	}
-	// The pass reads the pages of the aborted transactions from the store.
-	if g.GetDurableEnd() < max(target.CompactionPoint, g.GetState().Aborted.GetPageEnd(target.CompactionPoint)) {
+	if g.GetDurableEnd() < getInputEnd(g, target) {
 		c.Flusher.SyncEverything(g)
 		return false
 	}
 	return true
+}
+
+// getInputEnd returns the end of what a pass reads from the store, which includes the pages of the aborted transactions.
+func getInputEnd(g *group.Group, target compaction.Target) int64 {
+	return max(target.CompactionPoint, g.GetState().Aborted.GetPageEnd(target.CompactionPoint))
 }
 
 // reportWriteError keeps the disk marked as failed between the attempts of a pass that cannot write.

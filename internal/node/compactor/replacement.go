@@ -76,7 +76,7 @@ func (c *Runner) advanceReplacement(g *group.Group) {
 	}
 	gapStart := g.GetGaps()[0].Start
 	if target := c.getCompactionTarget(g); !round.isActive && (round.startTime == 0 || gapStart != round.gapStart ||
-		!g.HasGapBelow(target.CompactionPoint) && compaction.IsNeeded(g.GetCoverage(), target) && c.Now() >= getState(g).compactionTime) {
+		!g.HasGapBelow(getInputEnd(g, target)) && compaction.IsNeeded(g.GetCoverage(), target) && c.Now() >= getState(g).compactionTime) {
 		round.gapStart, round.startTime = gapStart, c.Now()+replacementStartDelay
 	}
 	if c.Now() < round.startTime {
