@@ -62,17 +62,21 @@ func sendIdempotent(c *testcluster.Cluster, producerID int64, sequence uint32, v
 	})
 }
 
-func TestDisplacedBatchThatItsProducerHasSentAgainIsSkipped(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
-	c.CreateTopic(api.CreateTopicRequest{Name: "t"})
-	c.MustRun("first\n", "produce", "t")
-	var producerIDs [2]int64
+func createProducerIDs(t *testing.T, c *testcluster.Cluster) (producerIDs [2]int64) {
 	for index := range producerIDs {
 		var err error
 		producerIDs[index], _, err = c.NewKafkaClient().ProducerID(t.Context())
 		require.NoError(t, err)
 	}
+	return producerIDs
+}
+
+func TestDisplacedBatchThatItsProducerHasSentAgainIsSkipped(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.CreateTopic(api.CreateTopicRequest{Name: "t"})
+	c.MustRun("first\n", "produce", "t")
+	producerIDs := createProducerIDs(t, c)
 	c.RequireEqualReplicas()
 	directory := recoverWithoutAppends(t, c, func() {
 		sendIdempotent(c, producerIDs[0], 0, "resent")
@@ -101,6 +105,23 @@ func TestResentValueStaysTheLatestAfterAnOlderDisplacedOneIsAppended(t *testing.
 		requireAppendedCount(t, c, expectedCount, directory, "--group-id", "2", "--replace-values")
 		require.Equal(t, "first\nnewer\nolder\nnewer\n", c.MustRun("", "consume", "t"))
 	}
+}
+
+func TestResendsInAnotherOrderKeepTheLatestValueOfTheLog(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.MustRun("", "topic", "create", "t", "--policy", "compact")
+	c.MustRun("first\n", "produce", "t", "--key", "key")
+	producerIDs := createProducerIDs(t, c)
+	c.RequireEqualReplicas()
+	directory := recoverWithoutAppends(t, c, func() {
+		sendIdempotent(c, producerIDs[0], 0, "a")
+		sendIdempotent(c, producerIDs[1], 0, "b")
+	})
+	sendIdempotent(c, producerIDs[1], 0, "b")
+	sendIdempotent(c, producerIDs[0], 0, "a")
+	requireAppendedCount(t, c, 0, directory, "--group-id", "2", "--replace-values")
+	require.Equal(t, "first\nb\na\n", c.MustRun("", "consume", "t"))
 }
 
 func TestDisplacedAppendThatItsNamedProducerHasSentAgainIsSkipped(t *testing.T) {

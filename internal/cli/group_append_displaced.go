@@ -45,6 +45,8 @@ type displacedAppender struct {
 	// latestOffsets holds, for each key so far, where the log has the directory's latest record, whether it was kept or any
 	// run has appended it. It is nil unless the topic is compacted, where the last record of a key counts.
 	latestOffsets map[string]int64
+	// copyOffsets is latestOffsets for the records that this command has appended, in this run or an earlier one.
+	copyOffsets map[string]int64
 	// mayHaveRemovedRecords means that a record which retention or compaction has removed would count as missing.
 	mayHaveRemovedRecords bool
 
@@ -127,7 +129,7 @@ func (a *displacedAppender) loadTopicSettings(displacedID ids.Group, replacesVal
 		if !replacesValues {
 			return fmt.Errorf("topic %s is compacted, so each record would replace any newer value of its key; continue with --replace-values", group.Topic)
 		}
-		a.latestOffsets = map[string]int64{}
+		a.latestOffsets, a.copyOffsets = map[string]int64{}, map[string]int64{}
 	}
 	if slices.ContainsFunc(topic.Config, func(setting controller.ConfigValue) bool { return setting.Value == "LogAppendTime" }) {
 		a.command.PrintErrf("warning: topic %s has message.timestamp.type=LogAppendTime, which replaces the records' timestamps\n", group.Topic)
@@ -180,11 +182,11 @@ func (a *displacedAppender) appendBatch(data batch.Batch) error {
 	return nil
 }
 
-// skipResend appends only those records of data whose resent copy precedes an older value of their key, which would replace it.
+// skipResend appends only those records of data whose resent copy precedes this command's copy of an older value of their key.
 func (a *displacedAppender) skipResend(data batch.Batch, records []api.Record, resend batchPosition) error {
 	for _, record := range records {
 		offset := resend.offset + record.Offset - data.GetBaseOffset()
-		if resend.isInLog && offset < a.latestOffsets[string(record.Key)] {
+		if resend.isInLog && offset < a.copyOffsets[string(record.Key)] {
 			a.addOrigin(&record, data)
 			if err := a.appendRecord(record); err != nil {
 				return fmt.Errorf("append the record from offset %d: %w", record.Offset, err)
@@ -290,6 +292,9 @@ func (a *displacedAppender) appendRecord(record api.Record) error {
 		return err
 	}
 	a.noteOffset(record.Key, response.Offset)
+	if a.copyOffsets != nil {
+		a.copyOffsets[string(record.Key)] = response.Offset
+	}
 	if a.firstAppendedOffset = min(a.firstAppendedOffset, response.Offset); response.IsDuplicate {
 		a.result.SkippedCount++
 	} else {

@@ -9,7 +9,7 @@
 | The command ran for ever beside an open transaction | It compared offsets with committed reads, which made no progress there | It reads uncommitted records |
 | A batch that its producer had resent was appended again | It looked only at the original offset | It first reads the log from the batch's term on, and skips a batch whose Kafka producer, epoch, sequence and content are there, or later in the directory |
 | A resent batch was appended again once compaction had removed some of its records, so an old value could replace a newer one (found by another such model) | It compared one hash of all records | It also accepts a batch with that sequence and offset count whose remaining records are equal at their offset deltas |
-| A resent value was skipped although the command had just appended an older one of its key (found by another such model) | The skip ignored the key's order | Such a record is appended again |
+| A resent value was skipped although the command had just appended an older one of its key (found by another such model) | The skip ignored the key's order | Such a record is appended again. Only the command's own copies count: the first fix also counted other resends, and so reordered two that had arrived in reverse |
 | A record within 65 bytes of 4 MiB could not be appended | The header `pacelog-origin` made it too large for any topic | That record goes without the header. Its named producer still depends on it |
 | A record that an application had republished with that header was skipped | The header alone marked a copy | The command's copies have no Kafka producer, so a batch with one is an original |
 
@@ -40,5 +40,5 @@ The command appends in the first two rows, because a duplicate is the lesser har
 
 **Cost:** The scan ends once each displaced producer has passed its last sequence, or else at the log's end. It uses the requests of a backup; if those fail, the command warns and appends as before.
 
-**Tests:** `TestDisplacedRecordIsAppendedBesideAnOpenTransaction`, `TestDisplacedBatchThatItsProducerHasSentAgainIsSkipped`, `TestResentValueStaysTheLatestAfterAnOlderDisplacedOneIsAppended`, `TestDisplacedRecordWithoutRoomForItsOriginIsAppended`,
+**Tests:** `TestDisplacedRecordIsAppendedBesideAnOpenTransaction`, `TestDisplacedBatchThatItsProducerHasSentAgainIsSkipped`, `TestResendsInAnotherOrderKeepTheLatestValueOfTheLog`, `TestResentValueStaysTheLatestAfterAnOlderDisplacedOneIsAppended`, `TestDisplacedRecordWithoutRoomForItsOriginIsAppended`,
 `TestRecordThatAKafkaProducerHasRepublishedIsNoCopy`, `TestResendIsRecognizedAfterCompaction`.
