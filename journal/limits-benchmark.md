@@ -201,3 +201,14 @@ Two clusters ran at a time, one per memory limit, beside a full CI and other wor
 | decompressed-bytes | 4GiB | 10% | 126 | 3355443 of 3355443 | 0.0 | 75 | 7 | 0.5 | 8 | 44, 1 | 0.0 |  |
 | decompressed-bytes | 4GiB | 100% | 126 | 33554432 of 33554432 | 0.0 | 77 | 8 | 0.5 | 9 | 44, 1 | 0.0 |  |
 | decompressed-bytes | 4GiB | 110% | 126 | 0 of 36909875 | 3.0 | 83 | 9 | 0.5 | 14 | 0, 45 | 0.0 | refused in 10 ms: MESSAGE_TOO_LARGE |
+
+## What the fixes cost the main job
+
+An independent workload generator ran two catch-ups of a rack on 32 cores, alternately with a0cc9874 and ed1e6c2d, three times each. All runs passed, and no append failed.
+
+| Workload | Build | Worst p99, ms | In step after, s | CPU per append, µs |
+|---|---|---|---|---|
+| A slice of the fleet | a0cc9874 | 30, 25, 26 | 5.3, 4.4, 4.4 | 204, 189, 191 |
+| | ed1e6c2d | 25, 24, 27 | 4.5, 4.2, 4.3 | 188, 182, 189 |
+| Hot partitions | a0cc9874 | 34, 38, 36 | 5.5, 4.4, 4.5 | 245, 239, 247 |
+| | ed1e6c2d | 32, 28, 30 | 4.4, 4.3, 4.3 | 249, 239, 240 |

@@ -366,6 +366,7 @@ One file per bug: who found it, its cause, its fix and its test. [The open ones]
 - [One transaction over many partitions stalled other topics](bug-joins-of-wide-transaction-are-unbounded.md)
 - [kafka-go with a long wait rereads a compacted partition](bug-kafka-go-rewind.md)
 - [kafka-python's commit hangs after its coordinator has stopped (open)](bug-kafka-python-commit-after-coordinator-crash.md)
+- [A kafka-python consumer with TLS ends while a node is cut off (open)](bug-kafka-python-consumer-ends-at-reset.md)
 - [kafka-python skipped records of a recreated topic](bug-kafka-python-keeps-position-in-rejoin.md)
 - [Four uses of Kafka's tools failed](bug-kafka-tools-fail.md)
 - [A KafkaJS rack consumer stalls when a new leader crashes](bug-kafkajs-prefers-dead-leader.md)

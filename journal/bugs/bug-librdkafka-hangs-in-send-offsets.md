@@ -9,4 +9,7 @@ Apache Kafka was not tried.
 
 **Fix.** None in the server, which gets no request to answer. With `metadata.recovery.strategy=none`, 0 of 30 hung; the manual's example now sets it.
 
+**A second trigger.** With that setting, 4 and 5 of 12 producers hung for over 75 s after one node had been cut off for 8 s, and 4 with release 0.5.0. Metadata then omits the node, and the client retires its handle of the coordinator.
+Keeping a failed node among the brokers for longer might avoid that. It is untried.
+
 **Test.** `TestLibrdkafkaSendsOffsetsAfterARollingRestart`, an expected failure. It is skipped if no producer loses the client's race.
